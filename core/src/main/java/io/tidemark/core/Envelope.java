@@ -1,0 +1,48 @@
+package io.tidemark.core;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+
+/**
+ * Gives stored bytes a kind, a version and a checksum.
+ *
+ * <pre>envelope = magic:4 version:u8 body crc32c:u32le</pre>
+ */
+public record Envelope(String magic, int version) {
+    public static final int HEADER_BYTES = 5;
+    public static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
+
+    public byte[] seal(byte[] body) {
+        ByteBuffer sealed = ByteBuffer.allocate(body.length + OVERHEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        sealed.put(magic.getBytes(StandardCharsets.US_ASCII))
+                .put((byte) version)
+                .put(body);
+        return sealed.putInt(checksum(sealed.array(), 0, sealed.position())).array();
+    }
+
+    /** Checks the bytes and returns a little-endian view of the body. */
+    public ByteBuffer open(byte[] sealed, String location) {
+        int end = sealed.length - Integer.BYTES;
+        if (end < HEADER_BYTES || !magic.equals(new String(sealed, 0, magic.length(), StandardCharsets.US_ASCII))) {
+            throw new DamagedObjectException(location, "it does not start with " + magic);
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(sealed).order(ByteOrder.LITTLE_ENDIAN);
+        if (bytes.getInt(end) != checksum(sealed, 0, end)) {
+            throw new DamagedObjectException(location, "its checksum does not match");
+        }
+        int found = Byte.toUnsignedInt(sealed[magic.length()]);
+        if (found != version) {
+            throw ErrorCode.INTERNAL.error("Cannot read " + location + ": it has format version " + found
+                    + " and this release reads version " + version + ". Upgrade Tidemark.");
+        }
+        return bytes.slice(HEADER_BYTES, end - HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    public static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,8 @@
+package io.tidemark.core;
+
+/** An object is gone. That is damage only if a fresh table state still names it. */
+public final class MissingObjectException extends DamagedObjectException {
+    public MissingObjectException(String location) {
+        super(location, "it is missing");
+    }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.core;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** One memory budget for everything decoded from immutable objects. Concurrent misses share one load. */
+public final class ReadCache {
+    private static final int ENTRY_OVERHEAD_BYTES = 160;
+
+    private record Weighed(Object value, int bytes) {}
+
+    private final Scheduler scheduler;
+    private final Cache<Object, Weighed> values;
+    // Loads wait through the scheduler, not inside the cache's own locks.
+    private final Map<Object, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
+
+    public ReadCache(Scheduler scheduler, long budgetBytes) {
+        this.scheduler = scheduler;
+        this.values = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(budgetBytes)
+                .weigher((Object key, Weighed entry) -> entry.bytes())
+                .build();
+    }
+
+    /** Each kind of value needs a key type of its own, usually a private record. */
+    @SuppressWarnings("unchecked")
+    public <T> T get(Object key, Supplier<T> load, ToLongFunction<T> sizeInBytes) {
+        Weighed cached = values.getIfPresent(key);
+        if (cached != null) {
+            return (T) cached.value();
+        }
+        CompletableFuture<Object> mine = new CompletableFuture<>();
+        CompletableFuture<Object> theirs = loading.putIfAbsent(key, mine);
+        if (theirs != null) {
+            return (T) scheduler.await(theirs);
+        }
+        try {
+            T value = load.get();
+            long bytes = sizeInBytes.applyAsLong(value) + ENTRY_OVERHEAD_BYTES;
+            values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, bytes)));
+            mine.complete(value);
+            return value;
+        } catch (RuntimeException | Error e) {
+            mine.completeExceptionally(e);
+            throw e;
+        } finally {
+            loading.remove(key);
+        }
+    }
+
+    public long usedBytes() {
+        return values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The only source of time, randomness, threads and waiting, so that a simulation can replay a cluster from a seed.
+ * Code that uses it never blocks in another way, and holds no monitor while it waits or calls the store.
+ */
+public interface Scheduler {
+    /** Wall-clock time, which may jump. */
+    long nowMillis();
+
+    /** Monotonic time, for durations. */
+    long nanoTime();
+
+    /** Safe to share between threads. */
+    RandomGenerator random();
+
+    <T> CompletableFuture<T> fork(Supplier<T> work);
+
+    /** Returns whether the future is done, normally or not. */
+    boolean awaitDone(CompletableFuture<?> future, Duration timeout);
+
+    default CompletableFuture<?> start(Runnable work) {
+        return fork(() -> {
+            work.run();
+            return true;
+        });
+    }
+
+    /** Returns the future's value, or throws its own exception unwrapped. */
+    default <T> T await(CompletableFuture<T> future) {
+        while (!future.isDone()) {
+            awaitDone(future, Duration.ofDays(1));
+        }
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    default void sleep(Duration duration) {
+        awaitDone(new CompletableFuture<>(), duration);
+    }
+
+    default Duration since(long startNanos) {
+        return Duration.ofNanos(nanoTime() - startNanos);
+    }
+
+    /** 128 random bits as hex. */
+    default String uniqueName() {
+        return HexFormat.of().toHexDigits(random().nextLong()) + HexFormat.of().toHexDigits(random().nextLong());
+    }
+
+    /** Maps in order on up to {@code parallelism} threads, the caller's included. A failure stops the rest. */
+    default <A, B> List<B> map(List<A> inputs, int parallelism, Function<? super A, ? extends B> function) {
+        List<B> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
+        AtomicInteger next = new AtomicInteger();
+        AtomicReference<RuntimeException> failure = new AtomicReference<>();
+        Runnable drain = () -> {
+            try {
+                for (int i = next.getAndIncrement();
+                        i < inputs.size() && failure.get() == null;
+                        i = next.getAndIncrement()) {
+                    results.set(i, function.apply(inputs.get(i)));
+                }
+            } catch (RuntimeException e) {
+                failure.compareAndSet(null, e);
+            }
+        };
+        List<CompletableFuture<?>> others = new ArrayList<>();
+        for (int i = 1; i < Math.min(parallelism, inputs.size()); i++) {
+            others.add(start(drain));
+        }
+        drain.run();
+        for (CompletableFuture<?> other : others) {
+            await(other);
+        }
+        RuntimeException failed = failure.get();
+        if (failed != null) {
+            throw failed;
+        }
+        return results;
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.format.part;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Where a table keeps its objects, other than its log. */
+public record TablePaths(String tableId) {
+    public String root() {
+        return "tables/" + tableId + "/";
+    }
+
+    public String uploads() {
+        return root() + "uploads/";
+    }
+
+    public String upload(UploadName name, String extension) {
+        return uploads() + name + "." + extension;
+    }
+
+    public String work() {
+        return root() + "work/";
+    }
+
+    /** The start of every name that is written under one pin. */
+    public String workPrefix(long pin) {
+        return work() + pin + "-";
+    }
+
+    public Optional<UploadName> uploadOf(String location) {
+        int dot = location.lastIndexOf('.');
+        return location.startsWith(uploads()) && dot > uploads().length()
+                ? UploadName.parse(location.substring(uploads().length(), dot))
+                : Optional.empty();
+    }
+
+    public OptionalLong pinOf(String location) {
+        Matcher name = Pattern.compile("([0-9]{1,18})-.*")
+                .matcher(location.startsWith(work()) ? location.substring(work().length()) : "");
+        return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.format.run;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Immutable index entries for the files that it covers. An entry names a row by its ordinal: its position plus the
+ * rows of the files listed before its own. A run has at most {@link #MAX_ROWS} rows.
+ *
+ * @param fileIds the covered files; entries of a {@link #DROPPED} one are to be ignored
+ * @param shards in entry order
+ */
+public record Run(long[] fileIds, int[] fileRows, List<Shard> shards) {
+    public static final long DROPPED = -1;
+    public static final int MAX_ROWS = Integer.MAX_VALUE;
+
+    /** The run that merging {@code inputs} in this order gives: their files, less the dropped ones. */
+    public static Run merged(List<Run> inputs, List<Shard> shards) {
+        long[] ids = inputs.stream()
+                .flatMapToLong(run -> Arrays.stream(run.fileIds))
+                .filter(id -> id != DROPPED)
+                .toArray();
+        int[] rows = inputs.stream().flatMapToInt(Run::coveredRows).toArray();
+        return new Run(ids, rows, shards);
+    }
+
+    /** The same entries, covering only the files that pass the test. */
+    public Run retaining(LongPredicate keep) {
+        return new Run(
+                Arrays.stream(fileIds)
+                        .map(id -> id != DROPPED && keep.test(id) ? id : DROPPED)
+                        .toArray(),
+                fileRows,
+                shards);
+    }
+
+    public long rows() {
+        return Arrays.stream(fileRows).asLongStream().sum();
+    }
+
+    /** The row count of each file that is not dropped. */
+    public IntStream coveredRows() {
+        return IntStream.range(0, fileIds.length)
+                .filter(i -> fileIds[i] != DROPPED)
+                .map(i -> fileRows[i]);
+    }
+
+    public long bytes() {
+        return shards.stream().mapToLong(shard -> shard.slice().length()).sum();
+    }
+}

@@ -1,0 +1,3 @@
+package io.tidemark.store;
+
+public record ObjectInfo(String location, long size, String etag) {}
