@@ -1,0 +1,2 @@
+/** The {@code tidemark} command. */
+package io.tidemark.cli;
