@@ -1,0 +1,84 @@
+package io.tidemark.format.tail;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Collects the record keys of one part, in row order. {@link KeySetFormat} has the layout. */
+public final class KeySetBuilder {
+    /** The most keys that one part may hold. */
+    public static final int MAX_KEYS = 1 << 26;
+
+    private static final long MAX_BYTES = 1L << 30;
+
+    private final List<byte[]> blocks = new ArrayList<>();
+    private final int[] openOffsets = new int[KeySetFormat.KEYS_PER_BLOCK + 1];
+    private byte[] openBytes = new byte[64];
+    private int openCount;
+    private long[] hashes = new long[8];
+    private int count;
+    private long blockBytes;
+
+    public void add(KeyBatch keys) {
+        for (int i = 0; i < keys.count(); i++) {
+            add(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+        }
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public byte[] finish() {
+        closeBlock();
+        ByteBuffer packedHashes = KeySetFormat.allocate(count * KeySetFormat.HASH_BYTES);
+        for (int i = 0; i < count; i++) {
+            packedHashes.putInt((int) hashes[i]).putShort((short) (hashes[i] >>> Integer.SIZE));
+        }
+        ByteBuffer directory = KeySetFormat.allocate(blocks.size() * Long.BYTES);
+        long end = 0;
+        for (byte[] block : blocks) {
+            end += block.length;
+            directory.putLong(end);
+        }
+        ByteBuffer all = ByteBuffer.allocate(
+                Math.toIntExact(KeySetFormat.hashesLength(count) + KeySetFormat.directoryLength(count) + end));
+        all.put(KeySetFormat.HASHES.seal(packedHashes.array())).put(KeySetFormat.DIRECTORY.seal(directory.array()));
+        blocks.forEach(all::put);
+        return all.array();
+    }
+
+    private void add(byte[] bytes, int start, int end) {
+        int used = openOffsets[openCount];
+        int needed = used + end - start;
+        if (count == MAX_KEYS || blockBytes + needed > MAX_BYTES) {
+            throw ErrorCode.TOO_LARGE.error("Cannot put more than " + MAX_KEYS
+                    + " record keys, or 1 GiB of them, in one part. Split the rows into several parts.");
+        }
+        if (count == hashes.length) {
+            hashes = Arrays.copyOf(hashes, count * 2);
+        }
+        hashes[count++] = KeyHash.of(bytes, start, end);
+        if (needed > openBytes.length) {
+            openBytes = Arrays.copyOf(openBytes, Math.max(needed, used * 2));
+        }
+        System.arraycopy(bytes, start, openBytes, used, end - start);
+        openOffsets[++openCount] = needed;
+        if (openCount == KeySetFormat.KEYS_PER_BLOCK) {
+            closeBlock();
+        }
+    }
+
+    private void closeBlock() {
+        if (openCount > 0) {
+            byte[] block = KeySetFormat.sealBlock(new KeyBatch(openBytes, openOffsets, openCount));
+            blocks.add(block);
+            blockBytes += block.length;
+            openCount = 0;
+        }
+    }
+}
