@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.MissingObjectException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,11 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Absent objects are ignored. */
     void delete(List<String> locations);
+
+    /** The absolute URI under which other programs find an object or a folder. */
+    default String uriOf(String location) {
+        return location;
+    }
 
     @Override
     default void close() {}

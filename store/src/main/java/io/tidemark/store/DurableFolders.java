@@ -1,0 +1,53 @@
+package io.tidemark.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Makes folders, and the names in them, survive a power cut. */
+final class DurableFolders {
+    /** Forces a file or a folder's entries to disk. Tests watch it, or fail it to stand for a kill. */
+    interface Syncer {
+        void sync(Path path) throws IOException;
+    }
+
+    private final Path root;
+    private final Syncer syncer;
+    private final Cache<Path, Boolean> prepared =
+            Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
+
+    DurableFolders(Path root, Syncer syncer) {
+        this.root = root;
+        this.syncer = syncer;
+    }
+
+    static void fsync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    void sync(Path path) throws IOException {
+        syncer.sync(path);
+    }
+
+    /** Syncs the way to a folder even if it exists, as whoever made it may have been killed before doing so. */
+    void prepare(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent == null || (prepared.getIfPresent(folder) != null && Files.isDirectory(folder))) {
+            return;
+        }
+        // Nobody makes a store's folders inside one that they cannot write, and it may not be readable either.
+        if (!parent.startsWith(root) && Files.isDirectory(folder) && !Files.isWritable(parent)) {
+            return;
+        }
+        prepare(parent);
+        Files.createDirectories(folder);
+        sync(parent);
+        prepared.put(folder, true);
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** One walk, in name order, over the files below a folder. */
+final class FolderListing {
+    private record Entry(Path path, String location, boolean folder) {}
+
+    private final DurableFolders folders;
+    private final int limit;
+    private final List<ObjectInfo> found = new ArrayList<>();
+
+    FolderListing(DurableFolders folders, int limit) {
+        this.folders = folders;
+        this.limit = limit;
+    }
+
+    List<ObjectInfo> walk(Path folder, String location) throws IOException {
+        boolean own = !Locations.isUri(location);
+        boolean durable = true;
+        for (Entry entry : entries(folder, location, own)) {
+            if (found.size() >= limit) {
+                break;
+            }
+            if (!entry.folder()) {
+                Optional<FileStatus> status = FileStatus.of(entry.path()).filter(FileStatus::regular);
+                if (status.isPresent()) {
+                    found.add(status.get().info(entry.location()));
+                    durable &= status.get().links() == 1;
+                }
+            } else if (own || !Files.isSymbolicLink(entry.path())) {
+                walk(entry.path(), entry.location());
+            } else {
+                // Following it could leave the allowed places, and skipping it would lose rows without a word.
+                throw ErrorCode.INVALID.error("Cannot list " + location + ": "
+                        + entry.path().getFileName() + " is a link to a folder. Name the real folders instead.");
+            }
+        }
+        if (own && !durable) {
+            folders.sync(folder);
+        }
+        return found;
+    }
+
+    private List<Entry> entries(Path folder, String location, boolean own) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                if (!own) {
+                    String uri = path.toUri().toString();
+                    entries.add(new Entry(path, uri, uri.endsWith("/")));
+                } else if (name.startsWith(".")) {
+                    PendingFile.removeIfAbandoned(folders, path);
+                } else {
+                    boolean isFolder = Files.isDirectory(path);
+                    entries.add(new Entry(path, location + name + (isFolder ? "/" : ""), isFolder));
+                }
+            }
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return List.of();
+        } catch (DirectoryIteratorException e) {
+            throw new IOException(e);
+        }
+        entries.sort(Comparator.comparing(Entry::location));
+        return entries;
+    }
+}

@@ -1,0 +1,203 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store in a folder of a POSIX file system, which any number of processes may share. It also reads {@code file:}
+ * URIs. Whatever a call returns or shows of its own objects survives a power cut; {@link PendingFile} says how.
+ */
+public final class FolderStore implements ObjectStore {
+    /** The JDK keeps a direct buffer per thread that is as large as that thread's largest transfer. */
+    static final int TRANSFER_BYTES = 256 * 1024;
+
+    private interface FileCall<T> {
+        T run() throws IOException;
+    }
+
+    private final Path root;
+    private final DurableFolders folders;
+
+    /** The folder is made by the first write. */
+    public FolderStore(Path root) {
+        this(root, DurableFolders::fsync);
+    }
+
+    FolderStore(Path root, DurableFolders.Syncer syncer) {
+        this.root = root.toAbsolutePath().normalize();
+        this.folders = new DurableFolders(this.root, syncer);
+    }
+
+    @Override
+    public byte[] get(String location) {
+        ObjectInfo info = stat(location).orElseThrow(() -> new MissingObjectException(location));
+        return read(new Slice(location, 0, info.size()));
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        ReadChecks.requireValid(slice, target, targetOffset);
+        String location = slice.location();
+        int length = (int) slice.length();
+        int done = 0;
+        try (FileChannel channel = FileChannel.open(readable(location))) {
+            while (done < length) {
+                ByteBuffer chunk =
+                        ByteBuffer.wrap(target, targetOffset + done, Math.min(length - done, TRANSFER_BYTES));
+                int count = channel.read(chunk, slice.offset() + done);
+                if (count < 0) {
+                    break;
+                }
+                done += count;
+            }
+        } catch (NoSuchFileException e) {
+            throw new MissingObjectException(location);
+        } catch (IOException e) {
+            throw failure("read", location, e);
+        }
+        // Comparing afterwards also catches a change during the read.
+        if (etag != null || length == 0) {
+            ReadChecks.requireMatch(
+                    slice, etag, stat(location).orElseThrow(() -> new MissingObjectException(location)));
+        }
+        if (done < length) {
+            throw ReadChecks.tooShort(slice);
+        }
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        write(location, bytes, true);
+    }
+
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        return write(location, bytes, false);
+    }
+
+    @Override
+    public Upload upload(String location) {
+        PendingFile file = call("write", location, () -> new PendingFile(folders, own(location)));
+        return new Upload() {
+            private boolean broken;
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                try {
+                    file.write(bytes, offset, length);
+                } catch (IOException e) {
+                    broken = true;
+                    throw failure("write", location, e);
+                }
+            }
+
+            @Override
+            public void finish() {
+                if (broken) {
+                    throw ErrorCode.UNAVAILABLE.error("Cannot finish " + location + ": an earlier write failed");
+                }
+                call("write", location, () -> file.publish(true));
+                close();
+            }
+
+            @Override
+            public void close() {
+                try {
+                    file.close();
+                } catch (IOException e) {
+                    throw failure("write", location, e);
+                }
+            }
+        };
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        Path path = readable(location);
+        return call("read", location, () -> {
+            Optional<FileStatus> status = FileStatus.of(path).filter(FileStatus::regular);
+            if (status.isPresent() && status.get().links() > 1 && !Locations.isUri(location)) {
+                folders.sync(Objects.requireNonNull(path.getParent()));
+            }
+            return status.map(found -> found.info(location));
+        });
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        Path path = Locations.isUri(Locations.requireFolder(folder)) ? Locations.pathOf(folder) : root.resolve(folder);
+        return call("list", folder, () -> new FolderListing(folders, limit).walk(path, folder));
+    }
+
+    @Override
+    public void delete(List<String> locations) {
+        List<Path> paths = locations.stream().map(this::own).toList();
+        Set<Path> changed = new LinkedHashSet<>();
+        for (Path path : paths) {
+            if (!Files.isDirectory(path) && call("delete", path.toString(), () -> Files.deleteIfExists(path))) {
+                changed.add(path.getParent());
+            }
+        }
+        for (Path folder : changed) {
+            try {
+                folders.sync(folder);
+            } catch (IOException e) {
+                throw failure("delete from", folder.toString(), e);
+            }
+        }
+    }
+
+    @Override
+    public String uriOf(String location) {
+        if (Locations.isUri(location)) {
+            return location;
+        }
+        boolean folder = location.isEmpty() || location.endsWith("/");
+        String uri = (folder ? root.resolve(Locations.requireFolder(location)) : own(location))
+                .toUri()
+                .toString();
+        return folder && !uri.endsWith("/") ? uri + "/" : uri;
+    }
+
+    private boolean write(String location, byte[] bytes, boolean replace) {
+        return call("write", location, () -> {
+            try (PendingFile file = new PendingFile(folders, own(location))) {
+                file.write(bytes, 0, bytes.length);
+                return file.publish(replace);
+            }
+        });
+    }
+
+    private Path own(String key) {
+        return root.resolve(Locations.requireKey(key));
+    }
+
+    private Path readable(String location) {
+        return Locations.isUri(location) ? Locations.pathOf(location) : own(location);
+    }
+
+    private static <T> T call(String verb, String location, FileCall<T> call) {
+        try {
+            return call.run();
+        } catch (IOException e) {
+            throw failure(verb, location, e);
+        }
+    }
+
+    private static TidemarkException failure(String verb, String location, IOException cause) {
+        return ErrorCode.UNAVAILABLE.error("Cannot " + verb + " " + location + ": " + cause, cause);
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+
+/** The rules for the two kinds of location: keys of the store's own objects, and URIs of files taken in place. */
+public final class Locations {
+    private Locations() {}
+
+    public static boolean isFileUri(String location) {
+        return location.startsWith("file:");
+    }
+
+    public static boolean isS3Uri(String location) {
+        return location.startsWith("s3://");
+    }
+
+    public static boolean isUri(String location) {
+        return isFileUri(location) || isS3Uri(location);
+    }
+
+    /** Returns the key if it can only name something below a store's root. */
+    public static String requireKey(String key) {
+        if (isUri(key)) {
+            throw ErrorCode.INVALID.error("Cannot change " + key + ": files taken in place are only read");
+        }
+        // Names that start with a dot cover "." and "..", and are kept for temporary files.
+        String framed = "/" + key + "/";
+        if (framed.contains("//") || framed.contains("/.") || key.indexOf('\\') >= 0 || key.indexOf('\0') >= 0) {
+            throw ErrorCode.INVALID.error("Invalid key '" + key
+                    + "': its names must not be empty, start with a dot, or hold a backslash or NUL");
+        }
+        return key;
+    }
+
+    /** Returns the folder if it is the root (empty), or a key or URI followed by a slash. */
+    public static String requireFolder(String folder) {
+        if (!folder.isEmpty() && !folder.endsWith("/")) {
+            throw ErrorCode.INVALID.error("Invalid folder '" + folder + "': its name must end in a slash");
+        }
+        if (!folder.isEmpty() && !isUri(folder)) {
+            requireKey(folder.substring(0, folder.length() - 1));
+        }
+        return folder;
+    }
+
+    /** The path that a percent-encoded {@code file:} URI names, or a plain absolute path taken as it is. */
+    public static Path pathOf(String uri) {
+        try {
+            String path = uri;
+            if (isFileUri(uri)) {
+                path = uri.replaceFirst("^file:(//(localhost)?(?=/))?", "");
+                if (path.startsWith("//") && !uri.startsWith("file:///")) {
+                    throw new IllegalArgumentException("it names a host");
+                }
+                path = URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8);
+            }
+            if (!path.startsWith("/")) {
+                throw new IllegalArgumentException("it is not absolute");
+            }
+            return Path.of(path);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid location '" + uri + "': " + e.getMessage()
+                            + ". Use /path, file:///path (percent-encoded) or s3://bucket/key.",
+                    e);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * An object being written under a hidden name in its final folder.
+ *
+ * <p>Publishing is: sync the file, link it, sync the folder, remove the hidden name. So an object with one link is
+ * durable, and whoever meets one with more syncs its folder before relying on it.
+ */
+final class PendingFile implements AutoCloseable {
+    private static final String PREFIX = ".pending-";
+    private static final Duration ABANDONED_AFTER = Duration.ofHours(6);
+
+    private final DurableFolders folders;
+    private final Path target;
+    private final Path folder;
+    private final Path hidden;
+    private final FileChannel channel;
+    private boolean awaitsFolderSync;
+
+    PendingFile(DurableFolders folders, Path target) throws IOException {
+        this.folders = folders;
+        this.target = target;
+        folder = Objects.requireNonNull(target.getParent());
+        folders.prepare(folder);
+        hidden = hiddenName(target);
+        channel = FileChannel.open(hidden, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    static void removeIfAbandoned(DurableFolders folders, Path file) throws IOException {
+        if (!file.getFileName().toString().startsWith(PREFIX)) {
+            return;
+        }
+        try {
+            if (System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis() > ABANDONED_AFTER.toMillis()) {
+                // The rename keeps a stalled writer from linking the file between the sync and the removal.
+                Path claimed = Files.move(file, hiddenName(file), StandardCopyOption.ATOMIC_MOVE);
+                folders.sync(Objects.requireNonNull(file.getParent()));
+                Files.delete(claimed);
+            }
+        } catch (NoSuchFileException e) {
+            // Its writer or another listing removed it first.
+        }
+    }
+
+    void write(byte[] bytes, int offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        for (int done = 0; done < length; ) {
+            done += channel.write(
+                    ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, FolderStore.TRANSFER_BYTES)));
+        }
+    }
+
+    /** Returns whether the name was free. Either way the object under it is durable afterwards. */
+    boolean publish(boolean replace) throws IOException {
+        channel.close();
+        folders.sync(hidden);
+        boolean free = true;
+        try {
+            Files.createLink(target, hidden);
+        } catch (FileAlreadyExistsException e) {
+            free = false;
+            if (replace) {
+                Files.move(Files.createLink(hiddenName(target), hidden), target, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        awaitsFolderSync = true;
+        folders.sync(folder);
+        awaitsFolderSync = false;
+        return free;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+        if (!awaitsFolderSync) {
+            Files.deleteIfExists(hidden);
+        }
+    }
+
+    private static Path hiddenName(Path sibling) {
+        return sibling.resolveSibling(PREFIX + ProcessHandle.current().pid() + "-"
+                + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    }
+}
