@@ -1,0 +1,50 @@
+package io.tidemark.format.key;
+
+import io.tidemark.format.schema.Column;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the keys of rows as they are written. */
+public final class KeyBatchBuilder {
+    private final List<Column> keyColumns;
+    private final int[] positions;
+    private final KeyBuffer keys = new KeyBuffer();
+
+    /** Takes {@code keyColumns} from rows that hold {@code rowColumns}. */
+    public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns) {
+        this.keyColumns = KeyEncoder.flat(keyColumns);
+        List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
+        this.positions = keyColumns.stream()
+                .mapToInt(column -> rowIds.indexOf(column.id()))
+                .toArray();
+        if (Arrays.stream(positions).anyMatch(position -> position < 0)) {
+            throw new IllegalArgumentException("The rows " + rowColumns + " lack one of " + keyColumns);
+        }
+    }
+
+    public void add(@Nullable Object[] row) {
+        keys.discardUnfinished();
+        for (int i = 0; i < positions.length; i++) {
+            keys.put(keyColumns.get(i).type(), row[positions[i]], i == positions.length - 1);
+        }
+        keys.endKey();
+    }
+
+    public int count() {
+        return keys.count();
+    }
+
+    public int sizeInBytes() {
+        return keys.sizeInBytes();
+    }
+
+    /** The keys added since {@link #clear}, as a view that lasts until the next change. */
+    public KeyBatch batch() {
+        return keys.batch();
+    }
+
+    public void clear() {
+        keys.clear();
+    }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.format.key;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing batch of keys, and the one place that knows their bytes. Unsigned byte order is value order, nulls first.
+ *
+ * <pre>
+ * key      = {leading} last
+ * leading  = 00 (null) | 01 fixed | 01 escaped 00
+ * last     = nothing (null) | fixed | [00] bytes    the 00 only if the bytes are empty or start with 00
+ * escaped  = bytes, with 00 as 01 01 and 01 as 01 02
+ * fixed    = big-endian with the sign bit flipped; a negative float has all bits flipped; a UUID is its 16 bytes
+ * </pre>
+ *
+ * So a one-column text key is nearly always the text itself, and a null one is empty.
+ */
+public final class KeyBuffer {
+    static final byte NULL = 0;
+    static final byte PRESENT = 1;
+    private static final byte TERMINATOR = 0;
+    private static final byte ESCAPE = 1;
+    private static final int MAX_LONG_PRECISION = 18;
+    private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] bytes = new byte[64];
+    private int[] offsets = new int[4];
+    private int size;
+    private int count;
+
+    /** @param last whether this is the key's last column */
+    public void put(Type type, @Nullable Object value, boolean last) {
+        if (value == null) {
+            putNull(last);
+            return;
+        }
+        Values.check(type, value);
+        if (type instanceof Type.Decimal decimal) {
+            putUnscaled(decimal, Values.fit(decimal, (BigDecimal) value).unscaledValue(), last);
+            return;
+        }
+        switch ((Type.Primitive) type) {
+            case STRING -> putBytes(Values.utf8((String) value), last);
+            case BINARY -> putBytes((byte[]) value, last);
+            case LONG -> putLong((Long) value, last);
+            case INT -> putInt((Integer) value, last);
+            case DOUBLE -> putDouble((Double) value, last);
+            case FLOAT -> putFloat((Float) value, last);
+            case BOOLEAN -> putBoolean((Boolean) value, last);
+            case DATE -> putInt((int) ((LocalDate) value).toEpochDay(), last);
+            case TIMESTAMP -> putLong(Micros.of((LocalDateTime) value), last);
+            case TIMESTAMPTZ -> putLong(Micros.of((Instant) value), last);
+            case UUID ->
+                put128(((UUID) value).getMostSignificantBits(), ((UUID) value).getLeastSignificantBits(), last);
+        }
+    }
+
+    public void putNull(boolean last) {
+        if (!last) {
+            reserve(1);
+            bytes[size++] = NULL;
+        }
+    }
+
+    public void putBoolean(boolean value, boolean last) {
+        begin(1, last);
+        bytes[size++] = (byte) (value ? 1 : 0);
+    }
+
+    public void putInt(int value, boolean last) {
+        begin(Integer.BYTES, last);
+        INTS.set(bytes, size, value ^ Integer.MIN_VALUE);
+        size += Integer.BYTES;
+    }
+
+    public void putLong(long value, boolean last) {
+        begin(Long.BYTES, last);
+        LONGS.set(bytes, size, value ^ Long.MIN_VALUE);
+        size += Long.BYTES;
+    }
+
+    public void putFloat(float value, boolean last) {
+        // Adding zero turns -0 into 0, and floatToIntBits gives all NaNs one pattern, above infinity.
+        int bits = Float.floatToIntBits(value + 0.0f);
+        putInt(bits < 0 ? bits ^ Integer.MAX_VALUE : bits, last);
+    }
+
+    public void putDouble(double value, boolean last) {
+        long bits = Double.doubleToLongBits(value + 0.0);
+        putLong(bits < 0 ? bits ^ Long.MAX_VALUE : bits, last);
+    }
+
+    /** A UUID's halves, as they are. */
+    public void put128(long high, long low, boolean last) {
+        begin(2 * Long.BYTES, last);
+        LONGS.set(bytes, size, high);
+        LONGS.set(bytes, size + Long.BYTES, low);
+        size += 2 * Long.BYTES;
+    }
+
+    /** A decimal's digits at the type's scale. */
+    public void putUnscaled(Type.Decimal type, long unscaled, boolean last) {
+        if (type.precision() <= MAX_LONG_PRECISION) {
+            putLong(unscaled, last);
+        } else {
+            put128((unscaled >> (Long.SIZE - 1)) ^ Long.MIN_VALUE, unscaled, last);
+        }
+    }
+
+    void putUnscaled(Type.Decimal type, BigInteger unscaled, boolean last) {
+        if (unscaled.bitLength() < Long.SIZE) {
+            putUnscaled(type, unscaled.longValue(), last);
+        } else {
+            put128(unscaled.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE, unscaled.longValue(), last);
+        }
+    }
+
+    /** Binary, or text as UTF-8. */
+    public void putBytes(byte[] source, int start, int length, boolean last) {
+        if (last) {
+            reserve(length + 1L);
+            if (length == 0 || source[start] == 0) {
+                bytes[size++] = 0;
+            }
+            System.arraycopy(source, start, bytes, size, length);
+            size += length;
+        } else {
+            putEscaped(source, start, length);
+        }
+    }
+
+    /** Appends a key of another buffer, as a part of the current key. */
+    public void putEncoded(KeyBuffer source, int index) {
+        int start = source.offsets[index];
+        int length = source.offsets[index + 1] - start;
+        reserve(length);
+        System.arraycopy(source.bytes, start, bytes, size, length);
+        size += length;
+    }
+
+    public void endKey() {
+        if (++count == offsets.length) {
+            offsets = Arrays.copyOf(offsets, count * 2);
+        }
+        offsets[count] = size;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public int sizeInBytes() {
+        return size;
+    }
+
+    /** A view that lasts until the next change. */
+    public KeyBatch batch() {
+        return new KeyBatch(bytes, offsets, count);
+    }
+
+    public void clear() {
+        size = 0;
+        count = 0;
+    }
+
+    /** Forgets the columns put since the last {@link #endKey}. */
+    void discardUnfinished() {
+        size = offsets[count];
+    }
+
+    byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private void putBytes(byte[] value, boolean last) {
+        putBytes(value, 0, value.length, last);
+    }
+
+    private void putEscaped(byte[] source, int start, int length) {
+        begin(2L * length + 1, false);
+        byte[] target = bytes;
+        int end = size;
+        int lowest = 0;
+        // Most text needs no escape, and finding that out with no branch is cheaper than copying byte by byte.
+        for (int i = start; i < start + length; i++) {
+            lowest |= (source[i] & 0xFE) - 1;
+        }
+        if (lowest >= 0) {
+            System.arraycopy(source, start, target, end, length);
+            end += length;
+        } else {
+            for (int i = start; i < start + length; i++) {
+                byte next = source[i];
+                if (next == TERMINATOR || next == ESCAPE) {
+                    target[end++] = ESCAPE;
+                    next++;
+                }
+                target[end++] = next;
+            }
+        }
+        target[end] = TERMINATOR;
+        size = end + 1;
+    }
+
+    private void begin(long valueBytes, boolean last) {
+        reserve(valueBytes + 1);
+        if (!last) {
+            bytes[size++] = PRESENT;
+        }
+    }
+
+    private void reserve(long more) {
+        if (more > bytes.length - size) {
+            grow(size + more);
+        }
+    }
+
+    private void grow(long needed) {
+        if (needed > MAX_ARRAY_LENGTH) {
+            throw ErrorCode.TOO_LARGE.error("Cannot hold more than 2 GB of keys in one batch");
+        }
+        bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed, 2L * bytes.length)));
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.format.key;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns values into keys, and questions into ranges of keys; {@link KeyBuffer} has the bytes. Safe to share.
+ *
+ * <p>No comparison matches null. A question may be more precise than its column (see {@link Values#parseProbe}).
+ */
+public final class KeyEncoder {
+    private static final KeyRange NOTHING = new KeyRange(new byte[0], new byte[0]);
+
+    private final List<Column> columns;
+
+    public KeyEncoder(List<Column> columns) {
+        this.columns = flat(columns);
+    }
+
+    /** The key of a stored row, given one value for each column. */
+    public byte[] encode(@Nullable Object[] values) {
+        checkCount(values, columns.size());
+        KeyBuffer key = new KeyBuffer();
+        for (int i = 0; i < values.length; i++) {
+            key.put(columns.get(i).type(), values[i], isLast(i));
+        }
+        return key.toByteArray();
+    }
+
+    /** The key to look up for equality, or nothing if no row can be equal: a value is null or too precise. */
+    public Optional<byte[]> equalTo(@Nullable Object[] values) {
+        checkCount(values, columns.size());
+        if (hasNull(values)) {
+            return Optional.empty();
+        }
+        Bound bound = lowestFrom(values);
+        return bound.exact() ? Optional.of(bound.key()) : Optional.empty();
+    }
+
+    /** Keys whose first columns equal the values, except that a last value of text or binary need only start so. */
+    public KeyRange prefix(@Nullable Object[] values) {
+        checkCount(values, 1);
+        int end = values.length - 1;
+        Type type = columns.get(end).type();
+        boolean open = type == Type.Primitive.STRING || type == Type.Primitive.BINARY;
+        if (!open && columns.size() == 1) {
+            throw ErrorCode.INVALID.error("Cannot look up a prefix of the " + Types.name(type) + " column '"
+                    + columns.get(end).name() + "'. Use from and to.");
+        }
+        if (hasNull(values)) {
+            return NOTHING;
+        }
+        Bound bound = lowestFrom(values);
+        if (!bound.exact()) {
+            return NOTHING;
+        }
+        byte[] key = bound.key();
+        boolean empty = "".equals(values[end]) || (values[end] instanceof byte[] bytes && bytes.length == 0);
+        // Leave out the terminator, or the zero that stands for an empty last value.
+        byte[] shared = open && (empty || !isLast(end)) ? Arrays.copyOf(key, key.length - 1) : key;
+        return new KeyRange(key, after(shared));
+    }
+
+    /**
+     * From {@code from}, inclusive, to {@code to}, exclusive. A null array is an open end, and a short one stands
+     * before all keys that start with it.
+     */
+    public KeyRange range(@Nullable Object @Nullable [] from, @Nullable Object @Nullable [] to) {
+        byte[] lower = from == null ? Objects.requireNonNull(isNull().to()) : rangeEnd(from);
+        byte[] upper = to == null ? null : rangeEnd(to);
+        return upper != null && Arrays.compareUnsigned(lower, upper) >= 0 ? NOTHING : new KeyRange(lower, upper);
+    }
+
+    /** Keys whose first column is null. */
+    public KeyRange isNull() {
+        return columns.size() == 1
+                ? KeyRange.exactly(new byte[0])
+                : new KeyRange(new byte[] {KeyBuffer.NULL}, new byte[] {KeyBuffer.PRESENT});
+    }
+
+    /** Returns the columns if they can make a key. */
+    public static List<Column> flat(List<Column> columns) {
+        if (columns.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid key: it needs at least one column");
+        }
+        for (Column column : columns) {
+            if (column.type().nested()) {
+                throw ErrorCode.INVALID.error("Cannot index the nested column '" + column.name() + "'");
+            }
+        }
+        return List.copyOf(columns);
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Bound(byte[] key, boolean exact) {}
+
+    private byte[] rangeEnd(@Nullable Object[] values) {
+        checkCount(values, 1);
+        if (hasNull(values)) {
+            throw ErrorCode.INVALID.error("Invalid range: nothing compares with null. Leave that end out.");
+        }
+        return lowestFrom(values).key();
+    }
+
+    /** A key that parts the stored keys below the values from the rest. */
+    private Bound lowestFrom(@Nullable Object[] values) {
+        KeyBuffer key = new KeyBuffer();
+        for (int i = 0; i < values.length; i++) {
+            if (!Ceilings.put(key, columns.get(i).type(), Objects.requireNonNull(values[i]), isLast(i))) {
+                return new Bound(key.toByteArray(), false);
+            }
+        }
+        return new Bound(key.toByteArray(), true);
+    }
+
+    private boolean isLast(int column) {
+        return column == columns.size() - 1;
+    }
+
+    private void checkCount(@Nullable Object[] values, int least) {
+        if (values.length < least || values.length > columns.size()) {
+            throw ErrorCode.INVALID.error("Invalid key: got " + values.length + " values for the columns "
+                    + columns.stream().map(Column::name).toList());
+        }
+    }
+
+    private static boolean hasNull(@Nullable Object[] values) {
+        return Arrays.asList(values).contains(null);
+    }
+
+    /** The first key after all those that start with the prefix, or null if there is none. */
+    private static byte @Nullable [] after(byte[] prefix) {
+        for (int i = prefix.length - 1; i >= 0; i--) {
+            if (prefix[i] != (byte) 0xFF) {
+                byte[] next = Arrays.copyOf(prefix, i + 1);
+                next[i]++;
+                return next;
+            }
+        }
+        return null;
+    }
+}

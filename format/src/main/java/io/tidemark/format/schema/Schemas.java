@@ -1,0 +1,97 @@
+package io.tidemark.format.schema;
+
+import io.tidemark.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/** Makes valid schemas. Ids follow Iceberg's order: all the fields of one level, then those inside each of them. */
+public final class Schemas {
+    private Schemas() {}
+
+    /** Key columns become required. */
+    public static Schema create(List<ColumnDefinition> definitions, List<String> key) {
+        if (definitions.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid table: give it at least one column");
+        }
+        List<Column> columns = new ArrayList<>();
+        for (ColumnDefinition definition : definitions) {
+            checkDefinition(definition, columns);
+            boolean required = definition.required() || key.stream().anyMatch(definition.name()::equals);
+            columns.add(new Column(0, definition.name(), Types.parse(definition.type()), required));
+        }
+        Schema keyless = new Schema(number(columns, new AtomicInteger()::incrementAndGet), List.of());
+        List<Integer> keyIds = new ArrayList<>();
+        for (String name : key) {
+            Column column = keyless.column(name);
+            if (column.type().nested()) {
+                throw ErrorCode.INVALID.error("Invalid key column '" + name + "': a key cannot be nested");
+            }
+            if (keyIds.contains(column.id())) {
+                throw ErrorCode.INVALID.error("Invalid key: it names column '" + name + "' twice");
+            }
+            keyIds.add(column.id());
+        }
+        return new Schema(keyless.columns(), keyIds);
+    }
+
+    public static Schema withColumn(Schema schema, ColumnDefinition definition) {
+        checkDefinition(definition, schema.columns());
+        if (definition.required()) {
+            throw ErrorCode.INVALID.error("Cannot add '" + definition.name()
+                    + "' as a required column: it is null in existing rows. Add it as optional.");
+        }
+        Column added = new Column(0, definition.name(), Types.parse(definition.type()), false);
+        List<Column> columns = new ArrayList<>(schema.columns());
+        columns.addAll(number(List.of(added), new AtomicInteger(highestId(schema.columns()))::incrementAndGet));
+        return new Schema(columns, schema.key());
+    }
+
+    /** Nested fields count too. */
+    public static int highestId(List<Column> columns) {
+        int highest = 0;
+        for (Column column : columns) {
+            highest = Math.max(highest, Math.max(column.id(), highestId(Types.children(column.type()))));
+        }
+        return highest;
+    }
+
+    private static void checkDefinition(ColumnDefinition definition, List<Column> others) {
+        String name = definition.name();
+        if (name == null || name.isBlank() || definition.type() == null) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid column number " + (others.size() + 1) + ": give it a name and a type");
+        }
+        Values.utf8(name);
+        for (Column other : others) {
+            // Files and CSV headers are matched in any letter case.
+            if (other.name().equalsIgnoreCase(name)) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid column '" + name + "': the table already has a column '" + other.name() + "'");
+            }
+        }
+    }
+
+    private static List<Column> number(List<Column> fields, IntSupplier nextId) {
+        int[] ids = IntStream.generate(nextId).limit(fields.size()).toArray();
+        List<Column> numbered = new ArrayList<>();
+        for (int i = 0; i < ids.length; i++) {
+            Column field = fields.get(i);
+            numbered.add(new Column(ids[i], field.name(), numberInside(field.type(), nextId), field.required()));
+        }
+        return List.copyOf(numbered);
+    }
+
+    private static Type numberInside(Type type, IntSupplier nextId) {
+        List<Column> children = number(Types.children(type), nextId);
+        if (type instanceof Type.ListOf) {
+            return new Type.ListOf(children.get(0));
+        }
+        if (type instanceof Type.MapOf) {
+            return new Type.MapOf(children.get(0), children.get(1));
+        }
+        return type instanceof Type.Struct ? new Type.Struct(children) : type;
+    }
+}
