@@ -1,0 +1,43 @@
+package io.tidemark.format.tail;
+
+/** A Bloom filter that sets four bits of one word, so that a probe costs one cache miss. About 0.5% of misses pass. */
+final class HashFilter {
+    private static final int KEYS_PER_WORD = 4;
+    private static final int BITS_PER_CHOICE = 6;
+    private static final int WORD_CHOICE_BITS = 31;
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+    private final long[] words;
+    private final int hashBits;
+
+    HashFilter(long keys, int hashBits) {
+        this.words = new long[Math.toIntExact(keys / KEYS_PER_WORD + 1)];
+        this.hashBits = hashBits;
+    }
+
+    void add(long hash) {
+        words[wordOf(hash)] |= maskOf(hash);
+    }
+
+    boolean mayContain(long hash) {
+        long mask = maskOf(hash);
+        return (words[wordOf(hash)] & mask) == mask;
+    }
+
+    long memoryBytes() {
+        return (long) words.length * Long.BYTES;
+    }
+
+    // The top bits choose the word, so adding sorted hashes writes memory in order.
+    private int wordOf(long hash) {
+        return (int) ((hash >>> (hashBits - WORD_CHOICE_BITS)) * words.length >>> WORD_CHOICE_BITS);
+    }
+
+    private static long maskOf(long hash) {
+        long choices = hash * MIXER >>> (Long.SIZE - 4 * BITS_PER_CHOICE);
+        return 1L << choices
+                | 1L << (choices >>> BITS_PER_CHOICE)
+                | 1L << (choices >>> 2 * BITS_PER_CHOICE)
+                | 1L << (choices >>> 3 * BITS_PER_CHOICE);
+    }
+}

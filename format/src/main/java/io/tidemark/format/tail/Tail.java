@@ -1,0 +1,78 @@
+package io.tidemark.format.tail;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable index from key hash to the writes of consecutive commits, at about 8.5 bytes a key. What it finds is
+ * only a candidate, until the real key in the commit's key set has confirmed it.
+ */
+public final class Tail {
+    public static final Tail EMPTY = new Tail(List.of(), null);
+
+    private final List<TailSegment> segments;
+    private final @Nullable HashFilter filter;
+
+    Tail(List<TailSegment> segments, @Nullable HashFilter filter) {
+        this.segments = List.copyOf(segments);
+        this.filter = filter;
+    }
+
+    /** The same tail with 2 more bytes a key, which turn most misses into one memory access. For bulk probing. */
+    public Tail withFilter() {
+        if (filter != null) {
+            return this;
+        }
+        HashFilter all = TailSegment.newFilter(keys());
+        segments.forEach(segment -> segment.addTo(all));
+        return new Tail(segments, all);
+    }
+
+    public boolean mayContain(long hash) {
+        return filter == null || filter.mayContain(TailSegment.keptBits(hash));
+    }
+
+    /** The earliest write with this hash that lies after one place and not after another. */
+    public @Nullable TailEntry first(long hash, WriteOrder after, WriteOrder through) {
+        for (TailSegment segment : segments) {
+            TailEntry entry = overlaps(segment, after, through) ? segment.firstAfter(hash, after) : null;
+            if (entry != null) {
+                return entry.order().compareTo(through) <= 0 ? entry : null;
+            }
+        }
+        return null;
+    }
+
+    /** The latest write with this hash that lies after one place and not after another. */
+    public @Nullable TailEntry last(long hash, WriteOrder after, WriteOrder through) {
+        for (int i = segments.size() - 1; i >= 0; i--) {
+            TailSegment segment = segments.get(i);
+            TailEntry entry = overlaps(segment, after, through) ? segment.lastThrough(hash, through) : null;
+            if (entry != null) {
+                return entry.order().compareTo(after) > 0 ? entry : null;
+            }
+        }
+        return null;
+    }
+
+    public long keys() {
+        return segments.stream().mapToLong(TailSegment::size).sum();
+    }
+
+    public int segmentCount() {
+        return segments.size();
+    }
+
+    public long memoryBytes() {
+        return segments.stream().mapToLong(TailSegment::memoryBytes).sum()
+                + (filter == null ? 0 : filter.memoryBytes());
+    }
+
+    List<TailSegment> segments() {
+        return segments;
+    }
+
+    private static boolean overlaps(TailSegment segment, WriteOrder after, WriteOrder through) {
+        return segment.last().compareTo(after) > 0 && segment.first().compareTo(through) <= 0;
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.format.tail;
+
+import io.tidemark.core.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds a {@link Tail} from the hashes in commits' key sets. */
+public final class TailLoader {
+    private static final int PARALLEL_SEGMENTS = 4;
+    private static final int PARALLEL_READS = 48;
+
+    private final KeySetReader keySets;
+    private final Scheduler scheduler;
+
+    public TailLoader(KeySetReader keySets, Scheduler scheduler) {
+        this.keySets = keySets;
+        this.scheduler = scheduler;
+    }
+
+    /** Parts must be in write order. */
+    public Tail load(List<PartKeys> parts) {
+        return new Tail(segments(parts), null);
+    }
+
+    List<TailSegment> segments(List<PartKeys> parts) {
+        return scheduler.map(
+                group(parts),
+                PARALLEL_SEGMENTS,
+                spans -> TailSegment.of(
+                        spans,
+                        scheduler.map(
+                                spans,
+                                PARALLEL_READS,
+                                span -> keySets.hashes(span.part().keys()))));
+    }
+
+    private static List<List<TailSegment.Span>> group(List<PartKeys> parts) {
+        List<List<TailSegment.Span>> groups = new ArrayList<>();
+        int room = 0;
+        for (PartKeys part : parts) {
+            for (int start = 0; start < part.keys().count(); start += TailSegment.MAX_KEYS) {
+                int count = Math.min(TailSegment.MAX_KEYS, part.keys().count() - start);
+                if (count > room) {
+                    groups.add(new ArrayList<>());
+                    room = TailSegment.MAX_KEYS;
+                }
+                groups.get(groups.size() - 1).add(new TailSegment.Span(part, start, count));
+                room -= count;
+            }
+        }
+        return groups;
+    }
+}
