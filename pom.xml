@@ -31,6 +31,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <iceberg.version>1.12.0</iceberg.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableAllWarnings</errorprone.options>
   </properties>
 
