@@ -169,7 +169,7 @@ public final class FolderStore implements ObjectStore {
         String uri = (folder ? root.resolve(Locations.requireFolder(location)) : own(location))
                 .toUri()
                 .toString();
-        return folder && !uri.endsWith("/") ? uri + "/" : uri;
+        return folder ? Locations.asFolder(uri) : uri;
     }
 
     private boolean write(String location, byte[] bytes, boolean replace) {

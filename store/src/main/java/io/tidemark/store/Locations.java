@@ -21,6 +21,10 @@ public final class Locations {
         return isFileUri(location) || isS3Uri(location);
     }
 
+    public static String asFolder(String location) {
+        return location.endsWith("/") ? location : location + "/";
+    }
+
     /** Returns the key if it can only name something below a store's root. */
     public static String requireKey(String key) {
         if (isUri(key)) {

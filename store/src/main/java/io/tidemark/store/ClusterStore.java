@@ -1,0 +1,137 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Envelope;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's stores seen as one: each location goes to the store that the layout gives it. */
+public final class ClusterStore implements ObjectStore {
+    private static final String TABLES = "tables/";
+    private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
+
+    private final StoreConfig config;
+    private final List<ObjectStore> members;
+    private final List<ObjectStore> data;
+    private final ObjectStore main;
+    private final ObjectStore log;
+    private final ImportSources imports;
+
+    ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores) {
+        this.config = config;
+        members = config.addresses().stream().map(stores).toList();
+        data = members.subList(0, 1 + config.data().size());
+        main = stores.apply(config.main());
+        log = stores.apply(Objects.requireNonNullElse(config.log(), config.main()));
+        imports = new ImportSources(config, stores);
+    }
+
+    /** The whole layout, also when the store was opened by its main address alone. */
+    public StoreConfig config() {
+        return config;
+    }
+
+    /** Allows imports from these places, but never from the folders that the cluster itself writes and cleans. */
+    public ImportPolicy importPolicy(List<URI> allowed) {
+        List<URI> own = new ArrayList<>();
+        for (ObjectStore member : members) {
+            Stream.concat(LOG_FOLDERS.stream(), Stream.of(TABLES, LayoutDescriptor.FOLDER))
+                    .forEach(folder -> own.add(URI.create(member.uriOf(folder))));
+        }
+        return new ImportPolicy(allowed.stream().map(imports::withoutEndpoint).toList(), own);
+    }
+
+    @Override
+    public byte[] get(String location) {
+        return holder(location).get(location);
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        holder(slice.location()).read(slice, etag, target, targetOffset);
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        holder(location).put(location, bytes);
+    }
+
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        return holder(location).putIfAbsent(location, bytes);
+    }
+
+    @Override
+    public Upload upload(String location) {
+        return holder(location).upload(location);
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return holder(location).stat(location);
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
+            return holder(folder).list(folder, limit);
+        }
+        return (folder.isEmpty() ? members : data)
+                .stream()
+                        .flatMap(store -> store.list(folder, limit).stream()
+                                .filter(info ->
+                                        store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
+                        .sorted(Comparator.comparing(ObjectInfo::location))
+                        .limit(limit)
+                        .toList();
+    }
+
+    @Override
+    public void delete(List<String> locations) {
+        locations.stream()
+                .map(Locations::requireKey)
+                .collect(Collectors.groupingBy(this::holder, LinkedHashMap::new, Collectors.toList()))
+                .forEach(ObjectStore::delete);
+    }
+
+    /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
+    @Override
+    public String uriOf(String location) {
+        if (Locations.isUri(location)) {
+            return location;
+        }
+        return (location.startsWith(TABLES) && location.endsWith("/") ? main : holder(location)).uriOf(location);
+    }
+
+    @Override
+    public void close() {
+        members.forEach(ObjectStore::close);
+        imports.close();
+    }
+
+    private ObjectStore holder(String location) {
+        if (location.startsWith(TABLES)) {
+            return data.size() == 1 ? main : data.get(dataStoreIndex(location, data.size()));
+        }
+        if (Locations.isUri(location)) {
+            return imports.storeOf(location);
+        }
+        return LOG_FOLDERS.stream().anyMatch(location::startsWith) ? log : main;
+    }
+
+    /** Part of the stored format. The multiplication breaks up the patterns that a CRC gives to similar names. */
+    static int dataStoreIndex(String key, int stores) {
+        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+        int mixed = Envelope.checksum(bytes, 0, bytes.length) * 0x9E3779B1;
+        return (int) ((Integer.toUnsignedLong(mixed) * stores) >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.s3.S3Address;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which files may be taken in place, and gives each of them one spelling. */
+public final class ImportPolicy {
+    private final List<String> allowed;
+    private final List<String> own;
+
+    /** Links in these places are resolved once, here. {@code own} wins over {@code allowed}. */
+    public ImportPolicy(List<URI> allowed, List<URI> own) {
+        this.allowed = allowed.stream().map(ImportPolicy::place).toList();
+        this.own = own.stream().map(ImportPolicy::place).toList();
+    }
+
+    /**
+     * Takes a {@code file:} or {@code s3:} URI or an absolute path, which need not exist. Returns its canonical URI,
+     * which ends in a slash for a folder, or throws {@code invalid}.
+     */
+    public String check(String uri) {
+        String location =
+                canonical(uri).filter(found -> isInside(found, allowed)).orElseThrow(() -> outside(uri));
+        if (isInside(location, own)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");
+        }
+        return location;
+    }
+
+    /**
+     * The checked location of a file, or those of the files below a folder. Names that start with a dot or an
+     * underscore are left out, as Spark and Hive use them for markers and unfinished work.
+     */
+    public List<String> expand(ObjectStore store, String uri) {
+        String location = check(uri);
+        if (!location.endsWith("/")
+                && (Locations.isFileUri(location) || store.stat(location).isPresent())) {
+            return List.of(location);
+        }
+        String folder = Locations.asFolder(location);
+        List<String> files = store.list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(file ->
+                        file.indexOf("/.", folder.length() - 1) < 0 && file.indexOf("/_", folder.length() - 1) < 0)
+                .map(this::check)
+                .distinct()
+                .toList();
+        if (files.isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot import " + uri + ": there are no files there");
+        }
+        return files;
+    }
+
+    /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */
+    private TidemarkException outside(String uri) {
+        return ErrorCode.INVALID.error("Cannot import " + uri + ": it is not inside an allowed place " + allowed
+                + ". Start the cluster with --allow to add one.");
+    }
+
+    private static boolean isInside(String location, List<String> places) {
+        return places.stream().anyMatch(Locations.asFolder(location)::startsWith);
+    }
+
+    private static String place(URI address) {
+        return Locations.asFolder(canonical(StoreConfig.address(address).toString())
+                .orElseThrow(
+                        () -> ErrorCode.INVALID.error("Invalid place " + address + ": its path cannot be followed")));
+    }
+
+    private static Optional<String> canonical(String uri) {
+        if (Locations.isS3Uri(uri)) {
+            S3Address address = S3Address.parse(uri);
+            if (address.endpoint() != null) {
+                throw ErrorCode.INVALID.error("Invalid location '" + uri + "': leave out the endpoint");
+            }
+            return Optional.of(address.location());
+        }
+        Path path = Locations.pathOf(uri);
+        for (Path name : path) {
+            if (name.toString().equals("..")) {
+                throw ErrorCode.INVALID.error("Invalid location '" + uri + "': write it without '..'");
+            }
+        }
+        try {
+            return Optional.of(withoutLinks(path.normalize()).toUri().toString());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static Path withoutLinks(Path path) throws IOException {
+        Path existing = path;
+        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS) && existing.getParent() != null) {
+            existing = existing.getParent();
+        }
+        return existing.toRealPath().resolve(existing.relativize(path));
+    }
+}

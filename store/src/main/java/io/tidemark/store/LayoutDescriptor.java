@@ -1,0 +1,154 @@
+package io.tidemark.store;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.s3.S3Address;
+import io.tidemark.store.s3.S3Clients;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records a cluster's layout in its main store, so that a node needs only that address and no two nodes can disagree
+ * about where an object is.
+ *
+ * <pre>
+ * layout/claim      = envelope("TMCL", 1, utf8(clusterId " " role))     in every store; role = main | data-N | log
+ * layout/descriptor = envelope("TMLY", 1, json({"log": uri | null, "data": [uri]}))     in the main store
+ * </pre>
+ *
+ * The claims are written first. Once there is a descriptor, a store without its claim was emptied or is the wrong one.
+ */
+final class LayoutDescriptor {
+    static final String FOLDER = "layout/";
+    private static final String CLAIM = FOLDER + "claim";
+    private static final String DESCRIPTOR = FOLDER + "descriptor";
+    private static final Envelope CLAIM_FORMAT = new Envelope("TMCL", 1);
+    private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** The main address is left out, as nodes may know that store by different names. */
+    record Stored(@Nullable URI log, List<URI> data) {}
+
+    private LayoutDescriptor() {}
+
+    /** Returns the cluster's layout, and records the wanted one if there is none yet. */
+    static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
+        ObjectStore main = stores.apply(wanted.main());
+        if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT).isEmpty()) {
+            requireDistinct(wanted);
+            main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
+            checkClaims(wanted, stores, true);
+            main.putIfAbsent(DESCRIPTOR, encode(wanted));
+        }
+        StoreConfig recorded = decode(wanted.main(), main);
+        if (!wanted.equals(StoreConfig.of(wanted.main())) && !wanted.equals(recorded)) {
+            throw ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + describe(wanted)
+                    + ": it was set up with " + describe(recorded) + ". Give only the main store's address.");
+        }
+        checkClaims(recorded, stores, false);
+        return recorded;
+    }
+
+    private static void requireDistinct(StoreConfig config) {
+        List<URI> addresses = config.addresses();
+        Map<String, Optional<URI>> endpoints = new HashMap<>();
+        for (URI address : addresses) {
+            if (Collections.frequency(addresses, address) > 1) {
+                throw ErrorCode.INVALID.error("Invalid store layout: " + address + " is named twice");
+            }
+            if (Locations.isS3Uri(address.toString())) {
+                S3Address place = S3Address.parse(address.toString());
+                Optional<URI> endpoint = Optional.ofNullable(S3Clients.endpointOrDefault(place.endpoint()));
+                if (!endpoints
+                        .computeIfAbsent(place.bucket(), bucket -> endpoint)
+                        .equals(endpoint)) {
+                    throw ErrorCode.INVALID.error(
+                            "Invalid store layout: the bucket " + place.bucket()
+                                    + " is at two endpoints. Give each a name of its own, so that an s3: URI names one object.");
+                }
+            }
+        }
+    }
+
+    private static void checkClaims(StoreConfig config, Function<URI, ObjectStore> stores, boolean claim) {
+        String mainClaim =
+                load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> unclaimed(config.main()));
+        if (!mainClaim.endsWith(" main")) {
+            throw ErrorCode.INVALID.error("Cannot open " + config.main()
+                    + ": it is a log or data store of a cluster. Give the address of that cluster's main store.");
+        }
+        String clusterId = mainClaim.substring(0, mainClaim.indexOf(' '));
+        List<URI> addresses = config.addresses();
+        for (int i = 1; i < addresses.size(); i++) {
+            URI address = addresses.get(i);
+            String expected = clusterId + (address.equals(config.log()) ? " log" : " data-" + i);
+            if (claim) {
+                stores.apply(address).putIfAbsent(CLAIM, seal(expected));
+            }
+            if (!load(stores.apply(address), CLAIM, CLAIM_FORMAT)
+                    .orElseThrow(() -> unclaimed(address))
+                    .equals(expected)) {
+                throw ErrorCode.INVALID.error("Cannot use " + address
+                        + ": it belongs to another cluster, or has another role in this one. Choose an empty place.");
+            }
+        }
+    }
+
+    private static TidemarkException unclaimed(URI address) {
+        return new DamagedObjectException(
+                CLAIM + " in " + address,
+                "it is missing, so this store was emptied or is not the one the cluster uses");
+    }
+
+    private static Optional<String> load(ObjectStore store, String key, Envelope format) {
+        try {
+            return Optional.of(StandardCharsets.UTF_8
+                    .decode(format.open(store.get(key), store.uriOf(key)))
+                    .toString());
+        } catch (MissingObjectException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static byte[] seal(String claim) {
+        return CLAIM_FORMAT.seal(claim.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] encode(StoreConfig config) {
+        try {
+            return DESCRIPTOR_FORMAT.seal(JSON.writeValueAsBytes(new Stored(config.log(), config.data())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static StoreConfig decode(URI address, ObjectStore main) {
+        String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT)
+                .orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
+        try {
+            Stored stored = JSON.readValue(json, Stored.class);
+            return new StoreConfig(address, stored.log(), stored.data());
+        } catch (IOException e) {
+            throw new DamagedObjectException(main.uriOf(DESCRIPTOR), "it is not a store layout", e);
+        }
+    }
+
+    private static String describe(StoreConfig config) {
+        return (config.log() == null ? "no log store" : "the log store " + config.log()) + " and "
+                + (config.data().isEmpty() ? "no further data stores" : "the data stores " + config.data());
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.s3.S3Address;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a cluster keeps its objects. Each address is a folder, or {@code s3://bucket/prefix?endpoint=URL} with the last
+ * two parts optional. Addresses are kept in one spelling, so that equal layouts compare equal.
+ *
+ * @param log holds the logs, the catalog and the list of nodes in place of {@code main}
+ * @param data further stores, which share the tables' objects with {@code main}
+ */
+public record StoreConfig(URI main, @Nullable URI log, List<URI> data) {
+    public StoreConfig {
+        main = address(main);
+        log = log == null ? null : address(log);
+        data = data == null
+                ? List.of()
+                : data.stream().map(StoreConfig::address).toList();
+    }
+
+    /** Starts a cluster on one store, or joins whatever layout that store records. */
+    public static StoreConfig of(URI main) {
+        return new StoreConfig(main, null, List.of());
+    }
+
+    /** Parses what a user typed: a URI, or a path that may be relative. */
+    public static URI address(String text) {
+        try {
+            if (Locations.isS3Uri(text)) {
+                return new URI(S3Address.parse(text).asFolder().toString());
+            }
+            if (!Locations.isFileUri(text) && (text.isBlank() || text.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*"))) {
+                throw new URISyntaxException(text, "use a folder, file:///folder or s3://bucket/prefix");
+            }
+            Path folder = Locations.isFileUri(text) ? Locations.pathOf(text) : Path.of(text);
+            return new URI(Locations.asFolder(
+                    folder.toAbsolutePath().normalize().toUri().toString()));
+        } catch (URISyntaxException | InvalidPathException e) {
+            throw ErrorCode.INVALID.error("Invalid address '" + text + "': " + e.getMessage(), e);
+        }
+    }
+
+    static URI address(URI uri) {
+        return address(uri.getScheme() == null ? uri.getPath() : uri.toString());
+    }
+
+    /** The main store first, then the further data stores, then the log store. */
+    List<URI> addresses() {
+        return Stream.of(Stream.of(main), data.stream(), Stream.ofNullable(log))
+                .flatMap(Function.identity())
+                .toList();
+    }
+}

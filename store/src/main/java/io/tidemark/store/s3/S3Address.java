@@ -1,0 +1,70 @@
+package io.tidemark.store.s3;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place on S3, written {@code s3://bucket/key?endpoint=URL}. As in other S3 tools, the key is taken letter for letter
+ * and never percent-decoded.
+ */
+public record S3Address(String bucket, String key, @Nullable URI endpoint) {
+    private static final Pattern FORM =
+            Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]*)(?:/([^?]*))?(?:\\?endpoint=([^&]+))?");
+
+    public static S3Address parse(String uri) {
+        Matcher parts = FORM.matcher(uri);
+        if (!parts.matches()) {
+            throw invalid(uri, "write it as s3://bucket/key, or for a store s3://bucket/prefix?endpoint=URL");
+        }
+        String key = Objects.requireNonNullElse(parts.group(2), "");
+        // Some stores and proxies resolve these, which would give one object two names.
+        String framed = "/" + key + (key.isEmpty() || key.endsWith("/") ? "" : "/");
+        if (framed.contains("//") || framed.contains("/./") || framed.contains("/../") || key.contains("\\")) {
+            throw invalid(uri, "its names must not be empty, '.' or '..', or hold a backslash");
+        }
+        String endpoint = parts.group(3);
+        return new S3Address(parts.group(1), key, endpoint == null ? null : parseEndpoint(endpoint));
+    }
+
+    static URI parseEndpoint(String text) {
+        try {
+            URI endpoint =
+                    URI.create(URLDecoder.decode(text, StandardCharsets.UTF_8).replaceFirst("/+$", ""));
+            if (endpoint.getHost() == null
+                    || endpoint.getUserInfo() != null
+                    || !List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
+                throw new IllegalArgumentException("not a plain HTTP address");
+            }
+            return endpoint;
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID.error("Invalid S3 endpoint '" + text + "': write it as http(s)://host:port", e);
+        }
+    }
+
+    /** The same place with a key that is empty or ends in a slash. */
+    public S3Address asFolder() {
+        return key.isEmpty() || key.endsWith("/") ? this : new S3Address(bucket, key + "/", endpoint);
+    }
+
+    /** The URI without its endpoint. */
+    public String location() {
+        return "s3://" + bucket + "/" + key;
+    }
+
+    @Override
+    public String toString() {
+        return location() + (endpoint == null ? "" : "?endpoint=" + endpoint);
+    }
+
+    private static TidemarkException invalid(String uri, String advice) {
+        return ErrorCode.INVALID.error("Invalid S3 address '" + uri + "': " + advice);
+    }
+}

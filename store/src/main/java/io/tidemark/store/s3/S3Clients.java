@@ -1,0 +1,86 @@
+package io.tidemark.store.s3;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Builds SDK clients: credentials, region, connection pool, time-outs and retries. */
+public final class S3Clients {
+    private static final int MAX_CONNECTIONS = 1024;
+    private static final int MAX_ATTEMPTS = 6;
+    private static final int CONDITIONAL_REQUEST_CONFLICT = 409;
+
+    private S3Clients() {}
+
+    /** The given endpoint, or else the environment's. Null stands for AWS itself. */
+    public static @Nullable URI endpointOrDefault(@Nullable URI endpoint) {
+        return endpoint != null
+                ? endpoint
+                : variable("AWS_ENDPOINT_URL_S3")
+                        .or(() -> variable("AWS_ENDPOINT_URL"))
+                        .map(S3Address::parseEndpoint)
+                        .orElse(null);
+    }
+
+    public static S3Client create(@Nullable URI givenEndpoint) {
+        S3ClientBuilder builder = S3Client.builder()
+                .region(region())
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTIONS)
+                        .connectionTimeout(Duration.ofSeconds(3))
+                        .socketTimeout(Duration.ofSeconds(20))
+                        .connectionAcquisitionTimeout(Duration.ofSeconds(30))
+                        .connectionMaxIdleTime(Duration.ofSeconds(15))
+                        .tcpKeepAlive(true))
+                // Puts carry a CRC32C that we compute in one pass, and stored formats check their own bytes on reading.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .putAuthScheme(new ChecksummedPayloadScheme())
+                .overrideConfiguration(configuration -> configuration.retryStrategy(retries()));
+        URI endpoint = endpointOrDefault(givenEndpoint);
+        return endpoint == null
+                ? builder.crossRegionAccessEnabled(true).build()
+                : builder.endpointOverride(endpoint).forcePathStyle(true).build();
+    }
+
+    private static RetryStrategy retries() {
+        return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                .maxAttempts(MAX_ATTEMPTS)
+                .circuitBreakerEnabled(false)
+                .backoffStrategy(BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(1)))
+                .throttlingBackoffStrategy(
+                        BackoffStrategy.exponentialDelay(Duration.ofMillis(200), Duration.ofSeconds(4)))
+                .retryOnException(
+                        failure -> failure instanceof S3Exception s3 && s3.statusCode() == CONDITIONAL_REQUEST_CONFLICT)
+                .build();
+    }
+
+    /** Skips the SDK's slow look-up of instance metadata: AWS redirects to a bucket's region, and others ignore it. */
+    private static Region region() {
+        try {
+            return new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
+                    .getRegion();
+        } catch (SdkClientException e) {
+            return variable("AWS_DEFAULT_REGION").map(Region::of).orElse(Region.US_EAST_1);
+        }
+    }
+
+    private static Optional<String> variable(String name) {
+        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+    }
+}

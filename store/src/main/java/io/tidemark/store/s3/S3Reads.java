@@ -1,0 +1,127 @@
+package io.tidemark.store.s3;
+
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ReadChecks;
+import io.tidemark.store.Slice;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Reads that trust no reply until it is whole: stores have answered 200 with a short or empty body. Bodies are consumed
+ * inside the SDK's call, so that its retries cover them.
+ */
+final class S3Reads {
+    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
+    private static final int NOT_FOUND = 404;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Client client;
+
+    S3Reads(S3Client client) {
+        this.client = client;
+    }
+
+    byte[] get(S3Address object, String location) {
+        return fetch(object, location, null, (reply, body) -> {
+            Long length = reply.contentLength();
+            if (length == null
+                    || (length == 0
+                            && stat(object, location)
+                                    .filter(info -> info.size() > 0)
+                                    .isPresent())) {
+                throw RetryableException.create("the reply has no body, or no length");
+            }
+            byte[] bytes = new byte[Math.toIntExact(length)];
+            fill(body, bytes, 0, bytes.length);
+            return bytes;
+        });
+    }
+
+    void read(S3Address object, Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        String location = slice.location();
+        if (slice.length() == 0) {
+            ReadChecks.requireMatch(
+                    slice, etag, stat(object, location).orElseThrow(() -> new MissingObjectException(location)));
+            return;
+        }
+        ObjectInfo found = fetch(object, location, slice, (reply, body) -> {
+            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
+            if (!range.matches() || reply.eTag() == null) {
+                throw RetryableException.create("the reply has no range, or no ETag");
+            }
+            long size = Long.parseLong(range.group(3));
+            long end = Math.min(size, slice.offset() + slice.length());
+            if (Long.parseLong(range.group(1)) != slice.offset() || Long.parseLong(range.group(2)) != end - 1) {
+                throw RetryableException.create("the reply holds another range: " + reply.contentRange());
+            }
+            fill(body, target, targetOffset, (int) (end - slice.offset()));
+            return info(location, size, reply.eTag());
+        });
+        ReadChecks.requireMatch(slice, etag, found);
+    }
+
+    Optional<ObjectInfo> stat(S3Address object, String location) {
+        return S3Errors.call("read", object, () -> {
+            try {
+                HeadObjectResponse reply =
+                        client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
+                if (reply.contentLength() == null || reply.eTag() == null) {
+                    throw RetryableException.create("the reply has no length, or no ETag");
+                }
+                return Optional.of(info(location, reply.contentLength(), reply.eTag()));
+            } catch (S3Exception e) {
+                if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        });
+    }
+
+    static ObjectInfo info(String location, long size, String quotedEtag) {
+        return new ObjectInfo(location, size, quotedEtag.replace("\"", ""));
+    }
+
+    private <T> T fetch(
+            S3Address object,
+            String location,
+            @Nullable Slice slice,
+            ResponseTransformer<GetObjectResponse, T> consumer) {
+        String range = slice == null ? null : "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
+        return S3Errors.call("read", object, () -> {
+            try {
+                return client.getObject(
+                        get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);
+            } catch (S3Exception e) {
+                if (S3Errors.hasCode(e, "NoSuchKey")) {
+                    throw new MissingObjectException(location);
+                }
+                if (slice != null && e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    throw ReadChecks.tooShort(slice);
+                }
+                throw e;
+            }
+        });
+    }
+
+    private static void fill(InputStream body, byte[] target, int offset, int length) {
+        try {
+            if (body.readNBytes(target, offset, length) != length || body.read() >= 0) {
+                throw RetryableException.create("the reply's body is not " + length + " bytes long");
+            }
+        } catch (IOException e) {
+            throw RetryableException.create("the reply broke off: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.store.s3;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.ReadChecks;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A store below a prefix of an S3 bucket. It also reads {@code s3:} URIs, from the same endpoint. */
+public final class S3Store implements ObjectStore {
+    private static final int KEYS_PER_REQUEST = 1000;
+    private static final int PRECONDITION_FAILED = 412;
+
+    private final S3Address root;
+    private final S3Client client;
+    private final S3Reads reads;
+
+    public S3Store(S3Address root) {
+        this.root = root.asFolder();
+        this.client = S3Clients.create(root.endpoint());
+        this.reads = new S3Reads(client);
+    }
+
+    @Override
+    public byte[] get(String location) {
+        return reads.get(readable(location), location);
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        ReadChecks.requireValid(slice, target, targetOffset);
+        reads.read(readable(slice.location()), slice, etag, target, targetOffset);
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        S3Address object = own(location);
+        S3Errors.call("write", object, () -> {
+            new Payload(bytes, bytes.length).putAt(client, object);
+            return true;
+        });
+    }
+
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        S3Address object = own(location);
+        return S3Errors.call("write", object, () -> {
+            try {
+                // The SDK's own checksum and signing stay on: without them MinIO drops the connection after a 412.
+                client.putObject(
+                        put -> put.bucket(object.bucket())
+                                .key(object.key())
+                                .ifNoneMatch("*")
+                                .checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                        new Payload(bytes, bytes.length).body());
+                return true;
+            } catch (S3Exception e) {
+                if (e.statusCode() == PRECONDITION_FAILED) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public Upload upload(String location) {
+        return new S3Upload(client, own(location));
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        S3Address object = readable(location);
+        return object.equals(object.asFolder()) ? Optional.empty() : reads.stat(object, location);
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        S3Address place = Locations.isUri(Locations.requireFolder(folder)) ? S3Address.parse(folder) : below(folder);
+        if (limit <= 0) {
+            return List.of();
+        }
+        ListObjectsV2Request request = ListObjectsV2Request.builder()
+                .bucket(place.bucket())
+                .prefix(place.key())
+                .maxKeys(Math.min(limit, KEYS_PER_REQUEST))
+                .build();
+        return S3Errors.call("list", place, () -> {
+            List<ObjectInfo> found = new ArrayList<>();
+            for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
+                // Consoles mark folders with empty objects whose names end in a slash.
+                if (!object.key().endsWith("/")) {
+                    String location =
+                            folder + object.key().substring(place.key().length());
+                    found.add(S3Reads.info(location, object.size(), object.eTag()));
+                }
+                if (found.size() == limit) {
+                    break;
+                }
+            }
+            return found;
+        });
+    }
+
+    @Override
+    public void delete(List<String> locations) {
+        List<ObjectIdentifier> keys = locations.stream()
+                .map(location ->
+                        ObjectIdentifier.builder().key(own(location).key()).build())
+                .toList();
+        for (int start = 0; start < keys.size(); start += KEYS_PER_REQUEST) {
+            List<ObjectIdentifier> batch = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST));
+            DeleteObjectsResponse reply = S3Errors.call(
+                    "delete from",
+                    root,
+                    () -> client.deleteObjects(request -> request.bucket(root.bucket())
+                            .delete(all -> all.objects(batch).quiet(true))));
+            for (S3Error error : reply.errors()) {
+                if (!"NoSuchKey".equals(error.code())) {
+                    throw ErrorCode.UNAVAILABLE.error(
+                            "Cannot delete s3://" + root.bucket() + "/" + error.key() + ": " + error.message());
+                }
+            }
+        }
+    }
+
+    @Override
+    public String uriOf(String location) {
+        return Locations.isUri(location) ? location : below(location).location();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private S3Address own(String key) {
+        return below(Locations.requireKey(key));
+    }
+
+    private S3Address below(String key) {
+        return new S3Address(root.bucket(), root.key() + key, root.endpoint());
+    }
+
+    private S3Address readable(String location) {
+        return Locations.isUri(location) ? S3Address.parse(location) : own(location);
+    }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.store.wrapper;
+
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call to another store, through one hook. */
+public abstract class ForwardingStore implements ObjectStore {
+    protected final ObjectStore inner;
+
+    protected ForwardingStore(ObjectStore inner) {
+        this.inner = inner;
+    }
+
+    /** Runs one request, which moves {@code bytes} of its result. An upload is one request, made when it finishes. */
+    protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        return request.get();
+    }
+
+    @Override
+    public byte[] get(String location) {
+        return around(RequestKind.GET, () -> inner.get(location), bytes -> bytes.length);
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        run(RequestKind.READ, slice.length(), () -> inner.read(slice, etag, target, targetOffset));
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        run(RequestKind.PUT, bytes.length, () -> inner.put(location, bytes));
+    }
+
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        return around(RequestKind.PUT_IF_ABSENT, () -> inner.putIfAbsent(location, bytes), won -> bytes.length);
+    }
+
+    @Override
+    public Upload upload(String location) {
+        Upload upload = inner.upload(location);
+        return new Upload() {
+            private long written;
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                upload.write(bytes, offset, length);
+                written += length;
+            }
+
+            @Override
+            public void finish() {
+                run(RequestKind.UPLOAD, written, upload::finish);
+            }
+
+            @Override
+            public void close() {
+                upload.close();
+            }
+        };
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return around(RequestKind.STAT, () -> inner.stat(location), info -> 0);
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return around(RequestKind.LIST, () -> inner.list(folder, limit), infos -> 0);
+    }
+
+    @Override
+    public void delete(List<String> locations) {
+        if (!locations.isEmpty()) {
+            run(RequestKind.DELETE, 0, () -> inner.delete(locations));
+        }
+    }
+
+    @Override
+    public String uriOf(String location) {
+        return inner.uriOf(location);
+    }
+
+    @Override
+    public void close() {
+        inner.close();
+    }
+
+    private void run(RequestKind kind, long bytes, Runnable request) {
+        around(
+                kind,
+                () -> {
+                    request.run();
+                    return true;
+                },
+                done -> bytes);
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.store.wrapper;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.ReadChecks;
+import io.tidemark.store.Slice;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a stat or a small read that is slower than nine in ten, and takes the first answer. Each such call changes
+ * threads, so this suits a remote store and not a local folder.
+ */
+public final class HedgedStore extends ForwardingStore {
+    private static final int SMALL_READ_BYTES = 512 * 1024;
+    private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+    // Nine steps down undo one step up, so the patience settles where a tenth of the calls outlast it.
+    private static final double STEP_DOWN = 0.99;
+    private static final double STEP_UP = Math.pow(STEP_DOWN, -9);
+
+    private final Scheduler scheduler;
+    private final AtomicLong patienceNanos =
+            new AtomicLong(Duration.ofMillis(50).toNanos());
+
+    public HedgedStore(ObjectStore inner, Scheduler scheduler) {
+        super(inner);
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        if (slice.length() > SMALL_READ_BYTES) {
+            inner.read(slice, etag, target, targetOffset);
+            return;
+        }
+        ReadChecks.requireValid(slice, target, targetOffset);
+        // The loser outlives this call, so it must not write to the caller's array.
+        byte[] bytes = hedge(() -> {
+            byte[] own = new byte[(int) slice.length()];
+            inner.read(slice, etag, own, 0);
+            return own;
+        });
+        System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return hedge(() -> inner.stat(location));
+    }
+
+    private <T> T hedge(Supplier<T> request) {
+        CompletableFuture<T> first = scheduler.fork(request);
+        boolean inTime = scheduler.awaitDone(first, Duration.ofNanos(patienceNanos.get()));
+        double step = inTime ? STEP_DOWN : STEP_UP;
+        patienceNanos.updateAndGet(
+                nanos -> Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, (long) (nanos * step))));
+        if (inTime) {
+            return scheduler.await(first);
+        }
+        CompletableFuture<T> second = scheduler.fork(request);
+        try {
+            return scheduler.await(first.applyToEither(second, answer -> answer));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return scheduler.await(first.isCompletedExceptionally() ? second : first);
+        }
+    }
+}
