@@ -1,0 +1,2 @@
+/** Errors, time and threads, checksums and caching. */
+package io.tidemark.core;

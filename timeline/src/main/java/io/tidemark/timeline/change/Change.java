@@ -1,0 +1,44 @@
+package io.tidemark.timeline.change;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.timeline.state.TableState;
+
+/**
+ * A record of the timeline. Both methods are pure, and take time in proportion to the record and not to the table.
+ * The names below are part of the stored format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = TableCreated.class, name = "table-created"),
+    @JsonSubTypes.Type(value = TableDropped.class, name = "table-dropped"),
+    @JsonSubTypes.Type(value = ColumnAdded.class, name = "column-added"),
+    @JsonSubTypes.Type(value = Fenced.class, name = "fenced"),
+    @JsonSubTypes.Type(value = Committed.class, name = "committed"),
+    @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),
+    @JsonSubTypes.Type(value = PinEnded.class, name = "pin-ended"),
+    @JsonSubTypes.Type(value = VectorsGrown.class, name = "vectors-grown"),
+    @JsonSubTypes.Type(value = Settled.class, name = "settled"),
+    @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
+    @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
+    @JsonSubTypes.Type(value = IndexPlanned.class, name = "index-planned"),
+    @JsonSubTypes.Type(value = IndexLimited.class, name = "index-limited"),
+    @JsonSubTypes.Type(value = IndexReadied.class, name = "index-readied"),
+    @JsonSubTypes.Type(value = IndexFailed.class, name = "index-failed"),
+    @JsonSubTypes.Type(value = IndexDropped.class, name = "index-dropped"),
+    @JsonSubTypes.Type(value = LockTimed.class, name = "lock-timed"),
+    @JsonSubTypes.Type(value = BackfillDivided.class, name = "backfill-divided"),
+    @JsonSubTypes.Type(value = PieceSorted.class, name = "piece-sorted"),
+    @JsonSubTypes.Type(value = SegmentCut.class, name = "segment-cut"),
+    @JsonSubTypes.Type(value = RangeMerged.class, name = "range-merged"),
+    @JsonSubTypes.Type(value = SegmentReset.class, name = "segment-reset"),
+    @JsonSubTypes.Type(value = FilesCovered.class, name = "files-covered"),
+    @JsonSubTypes.Type(value = RunsMerged.class, name = "runs-merged"),
+    @JsonSubTypes.Type(value = RunDiscarded.class, name = "run-discarded")
+})
+public interface Change {
+    /** Returns whether to record this change, or throws the refusal. */
+    Verdict decide(TableState state);
+
+    void apply(Draft draft);
+}

@@ -1,0 +1,48 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+
+/**
+ * Moves the horizon, voids old uploads and names dead files. Only after this may their objects be deleted.
+ *
+ * @param deletedTrash handed-over files that an earlier round has deleted
+ */
+public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> deletedTrash)
+        implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        Checks.require(
+                horizon <= state.instant() && voidBefore <= state.instant(), "Cannot clean beyond the latest instant");
+        for (long id : expiredFiles) {
+            DataFile file = state.file(id);
+            Checks.require(
+                    file == null || file.removedAt() <= Math.max(horizon, state.horizon()),
+                    "A file to expire is still retained");
+        }
+        return Verdict.recordIf(
+                horizon > state.horizon()
+                        || voidBefore > state.ledger().voidBefore()
+                        || !expiredFiles.isEmpty()
+                        || !deletedTrash.isEmpty(),
+                state);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.horizon = Math.max(draft.horizon, horizon);
+        draft.history = draft.history.tailMap(draft.horizon, true);
+        draft.ledger = draft.ledger.voidedBefore(voidBefore);
+        draft.files = draft.files.forgetTrash(deletedTrash);
+        for (long id : expiredFiles) {
+            DataFile file = draft.files.byId().get(id);
+            if (file != null) {
+                draft.files = draft.files.expire(file);
+            }
+        }
+        for (long indexId : draft.indexes.keySet()) {
+            draft.updateCoverage(indexId, coverage -> coverage.minusDebt(expiredFiles));
+        }
+    }
+}

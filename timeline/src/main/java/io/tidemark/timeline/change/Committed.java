@@ -1,0 +1,77 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.TailCommit;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/**
+ * A writer's commit.
+ *
+ * @param firstImport the files go into a keyed table that was never written, so they carry no keys
+ * @param handOver cleanup may delete the files that are taken in place, once they have expired
+ */
+public record Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport, boolean handOver) implements Change {
+    public static boolean neverWritten(TableState state) {
+        return state.files().nextId() == 0;
+    }
+
+    @Override
+    public Verdict decide(TableState state) {
+        OptionalLong first = state.ledger().judge(claim);
+        if (first.isPresent()) {
+            return new Verdict.AlreadyDone(first.getAsLong());
+        }
+        if (firstImport && !neverWritten(state)) {
+            throw ErrorCode.UNAVAILABLE.error("Another commit came before this first import. Repeat the request.");
+        }
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.ledger = draft.ledger.plus(claim, draft.instant);
+        boolean carriesKeys = draft.header.schema().keyed() && !firstImport;
+        if (carriesKeys) {
+            draft.tail = draft.tail.plus(new TailCommit(
+                    draft.instant,
+                    parts.stream()
+                            .map(part -> Objects.requireNonNull(part.keys()))
+                            .toList()));
+        }
+        // A commit's later rows supersede its earlier ones, so its files are not settled past it.
+        long settledThrough = carriesKeys ? draft.instant - 1 : draft.instant;
+        for (int i = 0; i < parts.size(); i++) {
+            ParquetSource data = parts.get(i).data();
+            if (data != null && data.rows() > 0) {
+                boolean owned = handOver || data.etag() == null;
+                draft.addFile(
+                        new DataFile(
+                                draft.files.nextId(),
+                                data,
+                                owned,
+                                draft.instant,
+                                i,
+                                DataFile.NOT_REMOVED,
+                                settledThrough,
+                                null),
+                        parts.get(i).entries());
+            }
+        }
+        FileSet.Totals before = draft.before.files().live();
+        FileSet.Totals after = draft.files.live();
+        draft.note(
+                firstImport ? Event.Kind.IMPORT : Event.Kind.COMMIT,
+                claim.requestId(),
+                after.files() - before.files(),
+                after.rows() - before.rows());
+    }
+}

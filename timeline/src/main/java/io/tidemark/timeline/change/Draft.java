@@ -1,0 +1,100 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.state.Coverage;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.pcollections.TreePMap;
+
+/** The next state, while one change is being applied. */
+public final class Draft {
+    private static final int MARKS_PER_REQUEST_WINDOW = 100;
+
+    final TableState before;
+    final long instant;
+    final long timeMillis;
+    TableHeader header;
+    long horizon;
+    Leader leader;
+    FileSet files;
+    Tail tail;
+    TreePMap<Long, Index> indexes;
+    TreePMap<Long, Pin> pins;
+    Ledger ledger;
+    TreePMap<Long, Event> history;
+
+    Draft(TableState before, long timeMillis) {
+        this.before = before;
+        this.instant = before.instant() + 1;
+        this.timeMillis = timeMillis;
+        header = before.header();
+        horizon = before.horizon();
+        leader = before.leader();
+        files = before.files();
+        tail = before.tail();
+        indexes = before.indexes();
+        pins = before.pins();
+        ledger = before.ledger();
+        history = before.history();
+    }
+
+    void note(Event.Kind kind, String detail) {
+        note(kind, detail, 0, 0);
+    }
+
+    void note(Event.Kind kind, String detail, int fileCount, long rows) {
+        history = history.plus(instant, new Event(instant, timeMillis, kind, detail, fileCount, rows));
+    }
+
+    void updateIndex(long id, UnaryOperator<Index> update) {
+        indexes = indexes.plus(id, update.apply(Objects.requireNonNull(indexes.get(id))));
+    }
+
+    void updateCoverage(long indexId, UnaryOperator<Coverage> update) {
+        updateIndex(indexId, index -> index.with(update.apply(index.coverage())));
+    }
+
+    /** The only way in for a file: for each index it is covered by the entries that it brings, or else it is debt. */
+    void addFile(DataFile file, Map<Long, List<Shard>> entries) {
+        files = files.add(file);
+        for (Index index : indexes.values()) {
+            if (index.maintained()) {
+                List<Shard> shards = entries.get(index.id());
+                updateCoverage(
+                        index.id(),
+                        coverage -> shards == null
+                                ? coverage.plusDebt(List.of(file.id()))
+                                : coverage.plus(
+                                        new Run(new long[] {file.id()}, new int[] {file.rows()}, shards), timeMillis));
+            }
+        }
+    }
+
+    TableState finish() {
+        long spacingMillis = header.retention().requestSeconds() * 1000 / MARKS_PER_REQUEST_WINDOW;
+        return new TableState(
+                header,
+                instant,
+                horizon,
+                leader,
+                files,
+                tail,
+                indexes,
+                pins,
+                ledger.marked(instant, timeMillis, spacingMillis),
+                history);
+    }
+}

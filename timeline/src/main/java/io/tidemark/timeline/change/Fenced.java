@@ -1,0 +1,21 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
+import org.pcollections.TreePMap;
+
+/** A server takes over as sequencer. The old one's jobs end with it, so their pins do too. */
+public record Fenced(String url) implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.leader = new Leader(url, draft.instant);
+        draft.pins = TreePMap.empty();
+        draft.note(Event.Kind.FENCE, url);
+    }
+}

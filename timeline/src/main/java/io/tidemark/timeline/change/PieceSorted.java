@@ -1,0 +1,23 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+
+/** One finished sorting task of a backfill. */
+public record PieceSorted(long index, long segment, Segment.Piece piece) implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        Checks.require(
+                Checks.segment(state, index, segment).hasRoomFor(piece), "Another task sorted these files first");
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        Segment grown = Checks.segment(draft.before, index, segment).plus(piece);
+        draft.updateIndex(
+                index,
+                building -> building.with(
+                        building.backfill().with(grown, piece.run().rows(), 0)));
+    }
+}

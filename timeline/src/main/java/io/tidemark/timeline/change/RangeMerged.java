@@ -1,0 +1,35 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+
+/** One finished merging task of a backfill. The last of a segment turns it into a run. */
+public record RangeMerged(long index, long segment, int range, List<Shard> shards) implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        Segment current = Checks.segment(state, index, segment);
+        List<Cut> cuts = current.cuts();
+        Checks.require(
+                cuts != null && range <= cuts.size() && !current.ranges().containsKey(range),
+                "The segment does not wait for this range");
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        Segment grown = Checks.segment(draft.before, index, segment).plus(range, shards);
+        long entries = shards.stream().mapToLong(Shard::entries).sum();
+        draft.updateIndex(index, building -> building.with(building.backfill().with(grown, 0, entries)));
+        if (grown.merged()) {
+            draft.updateIndex(
+                    index, building -> building.with(building.backfill().without(grown)));
+            draft.updateCoverage(
+                    index,
+                    coverage -> coverage.plus(Run.merged(grown.pieceRuns(), grown.mergedShards()), draft.timeMillis));
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Gives up a damaged run. Its files are debt again, so lookups read them directly until they are indexed anew. */
+public record RunDiscarded(long index, long run) implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        return Verdict.recordIf(state.index(index).coverage().runs().containsKey(run), state);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.updateCoverage(index, coverage -> {
+            long[] covered =
+                    Objects.requireNonNull(coverage.runs().get(run)).run().fileIds();
+            return coverage.minusRuns(List.of(run))
+                    .plusDebt(Arrays.stream(covered)
+                            .filter(draft.before::retains)
+                            .boxed()
+                            .toList());
+        });
+    }
+}

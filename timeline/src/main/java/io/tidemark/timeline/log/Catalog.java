@@ -1,0 +1,57 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.Names;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Maps table names to ids. {@code catalog/NAME/G} holds the id of the G-th table of that name; the next can be created
+ * only once that one's own log says that it was dropped.
+ */
+public final class Catalog {
+    private static final String FOLDER = "catalog/";
+    private static final StoredForm<Entry> ENTRY = new StoredForm<>(new Envelope("TMCT", 1), Entry.class);
+
+    public record Entry(String name, int generation, String tableId) {}
+
+    private final ObjectStore store;
+
+    public Catalog(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Every name that a table has or had. */
+    public List<String> names() {
+        return store.list(FOLDER, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .map(location -> location.substring(FOLDER.length(), location.lastIndexOf('/')))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public Optional<Entry> latest(String name) {
+        if (!Names.valid(name)) {
+            return Optional.empty();
+        }
+        List<ObjectInfo> generations = store.list(FOLDER + name + "/", Integer.MAX_VALUE);
+        return generations.isEmpty()
+                ? Optional.empty()
+                : Optional.of(read(generations.getLast().location()));
+    }
+
+    /** Returns whether the name and generation now belong to this entry's table. */
+    public boolean claim(Entry entry) {
+        String location = String.format(Locale.ROOT, "%s%s/%010d", FOLDER, entry.name(), entry.generation());
+        return store.putIfAbsent(location, ENTRY.encode(entry))
+                || read(location).equals(entry);
+    }
+
+    private Entry read(String location) {
+        return ENTRY.decode(store.get(location), location);
+    }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Draft;
+import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.Verdict;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends to one table's log, from its own fence until another server's. One thread decides a batch of changes, writes
+ * it as one object, and only then publishes the state and replies. That thread is the table's lock.
+ */
+public final class Sequencer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+    private static final int MAX_BATCH_CHANGES = 1024;
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
+
+    private record Request(Change change, CompletableFuture<Outcome> reply) {}
+
+    /** A reply that waits for its batch to be durable. */
+    private interface Reply {
+        void send(Duration lockTime);
+    }
+
+    /** Records nothing, so its outcome is the state of a confirmed sequencer. */
+    private record Barrier() implements Change {
+        @Override
+        public Verdict decide(TableState state) {
+            return new Verdict.AlreadyDone(state.instant());
+        }
+
+        @Override
+        public void apply(Draft draft) {
+            throw new IllegalStateException("A barrier is never recorded");
+        }
+    }
+
+    private final Timeline timeline;
+    private final Scheduler scheduler;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Deque<Request> queue = new ArrayDeque<>();
+    private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
+    private long dueNanos;
+    private volatile Head head;
+    private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
+
+    private Sequencer(Timeline timeline, Scheduler scheduler, Head head) {
+        this.timeline = timeline;
+        this.scheduler = scheduler;
+        this.head = head;
+    }
+
+    /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
+    public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url) {
+        Sequencer sequencer = new Sequencer(timeline, scheduler, end);
+        CompletableFuture<Outcome> fence = sequencer.submit(new Fenced(url), Duration.ZERO);
+        scheduler.start(sequencer::run);
+        scheduler.await(fence);
+        return sequencer;
+    }
+
+    /** The durable state. */
+    public TableState state() {
+        return head.state();
+    }
+
+    /** Completes when this sequencer has been fenced or closed. */
+    public CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    /** How long the write in flight has taken so far. */
+    public Duration stalledFor() {
+        OptionalLong since = writingSinceNanos;
+        return since.isPresent() ? scheduler.since(since.getAsLong()) : Duration.ZERO;
+    }
+
+    /**
+     * Queues a change; changes are decided in the order of these calls. The future fails with the refusal, or with
+     * {@code unavailable} if the outcome is unknown.
+     *
+     * @param patience how long it may wait to share a batch. Background work waits, so that commits don't queue behind it.
+     */
+    public CompletableFuture<Outcome> submit(Change change, Duration patience) {
+        Request request = new Request(change, new CompletableFuture<>());
+        CompletableFuture<Void> sleeper;
+        synchronized (this) {
+            if (ended.isDone()) {
+                return CompletableFuture.failedFuture(deposed());
+            }
+            long due = scheduler.nanoTime() + patience.toNanos();
+            if (queue.isEmpty() || due - dueNanos < 0) {
+                dueNanos = due;
+            }
+            queue.add(request);
+            sleeper = wakeUp;
+        }
+        sleeper.complete(null);
+        return request.reply();
+    }
+
+    /** Makes everything queued so far durable, and confirms that nobody else has written since. */
+    public CompletableFuture<Outcome> flush() {
+        return submit(new Barrier(), Duration.ZERO);
+    }
+
+    @Override
+    public void close() {
+        ended.complete(null);
+        List<Request> abandoned;
+        CompletableFuture<Void> sleeper;
+        synchronized (this) {
+            abandoned = List.copyOf(queue);
+            queue.clear();
+            sleeper = wakeUp;
+        }
+        sleeper.complete(null);
+        abandoned.forEach(request -> request.reply().completeExceptionally(deposed()));
+    }
+
+    private void run() {
+        List<Request> batch = List.of();
+        try {
+            while (!ended.isDone()) {
+                batch = nextBatch();
+                if (!batch.isEmpty() && !commit(batch)) {
+                    break;
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("The sequencer of table {} stops", state().name(), e);
+        } finally {
+            close();
+            batch.forEach(request -> request.reply().completeExceptionally(deposed()));
+        }
+    }
+
+    private List<Request> nextBatch() {
+        CompletableFuture<Void> signal = new CompletableFuture<>();
+        Duration wait;
+        synchronized (this) {
+            wait = queue.isEmpty() ? IDLE_WAIT : Duration.ofNanos(dueNanos - scheduler.nanoTime());
+            if (!wait.isPositive() || ended.isDone()) {
+                return Stream.generate(queue::remove)
+                        .limit(Math.min(queue.size(), MAX_BATCH_CHANGES))
+                        .toList();
+            }
+            wakeUp = signal;
+        }
+        scheduler.awaitDone(signal, wait);
+        return List.of();
+    }
+
+    /** Returns false if another server has written to the log, or may have. */
+    private boolean commit(List<Request> requests) {
+        long startNanos = scheduler.nanoTime();
+        long timeMillis = scheduler.nowMillis();
+        TableState state = head.state();
+        List<Change> changes = new ArrayList<>();
+        List<Reply> replies = new ArrayList<>();
+        for (Request request : requests) {
+            try {
+                Verdict verdict = StateMachine.decide(state, request.change());
+                if (verdict instanceof Verdict.Accepted) {
+                    state = StateMachine.apply(state, request.change(), timeMillis);
+                    changes.add(request.change());
+                }
+                long instant = verdict instanceof Verdict.AlreadyDone done ? done.instant() : state.instant();
+                TableState after = state;
+                replies.add(lockTime -> request.reply().complete(new Outcome(instant, after, lockTime)));
+            } catch (RuntimeException refusal) {
+                replies.add(lockTime -> request.reply().completeExceptionally(refusal));
+            }
+        }
+        writingSinceNanos = OptionalLong.of(startNanos);
+        // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
+        boolean durable = changes.isEmpty()
+                ? persistently(() -> Optional.of(timeline.fresh().slot() == head.slot()))
+                : append(new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes), state);
+        writingSinceNanos = OptionalLong.empty();
+        if (durable) {
+            Duration lockTime = scheduler.since(startNanos);
+            replies.forEach(reply -> reply.send(lockTime));
+        }
+        return durable;
+    }
+
+    private boolean append(Batch batch, TableState after) {
+        TableLog log = timeline.log();
+        long slot = head.slot() + 1;
+        byte[] bytes = TableLog.encode(batch);
+        // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
+        boolean won = persistently(() -> log.tryWrite(slot, bytes)
+                ? Optional.of(true)
+                : log.read(slot).map(stored -> Arrays.equals(stored, bytes)));
+        if (!won || !persistently(() -> Optional.of(log.trusts(slot)))) {
+            return false;
+        }
+        head = new Head(slot, batch.token(), after);
+        timeline.advance(head);
+        return true;
+    }
+
+    /** Asks until the store gives an answer, or returns false once closed. */
+    private boolean persistently(Supplier<Optional<Boolean>> question) {
+        while (!ended.isDone()) {
+            try {
+                Optional<Boolean> answer = question.get();
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+            }
+            scheduler.sleep(RETRY_PAUSE);
+        }
+        return false;
+    }
+
+    private static TidemarkException deposed() {
+        return ErrorCode.UNAVAILABLE.error("This server no longer sequences the table, so the outcome is unknown");
+    }
+}

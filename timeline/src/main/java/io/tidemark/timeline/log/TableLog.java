@@ -1,0 +1,181 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/**
+ * The objects of one table's log.
+ *
+ * <pre>
+ * log/TABLE/slots/N         batch N, created with put-if-absent
+ * log/TABLE/checkpoints/~N  the head after slot N
+ * log/TABLE/boundaries/~G   the G-th boundary: slots below it may have been deleted, so they prove nothing
+ * </pre>
+ *
+ * {@code ~N} counts down, so the newest is listed first. Boundaries are never deleted, so one miss shows that the known
+ * one is still the highest.
+ */
+public final class TableLog {
+    private static final StoredForm<Batch> BATCH = new StoredForm<>(new Envelope("TMLG", 1), Batch.class);
+    private static final StoredForm<Head> CHECKPOINT = new StoredForm<>(new Envelope("TMCP", 1), Head.class);
+    private static final StoredForm<Boundary> BOUNDARY = new StoredForm<>(new Envelope("TMBD", 1), Boundary.class);
+    private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
+    private static final int NUMBER_DIGITS = 16;
+
+    record Boundary(long generation, long firstSlot) {}
+
+    private final ObjectStore store;
+    private final String slots;
+    private final String checkpoints;
+    private final String boundaries;
+    private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
+
+    public TableLog(ObjectStore store, String tableId) {
+        this.store = store;
+        this.slots = "log/" + tableId + "/slots/";
+        this.checkpoints = "log/" + tableId + "/checkpoints/";
+        this.boundaries = "log/" + tableId + "/boundaries/";
+    }
+
+    /** Writes the first slot of a table that nobody else knows of yet. */
+    public Head create(TableHeader header, long timeMillis) {
+        Change created = new TableCreated(header);
+        store.putIfAbsent(slot(1), encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created))));
+        return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis));
+    }
+
+    public void writeCheckpoint(Head head) {
+        store.putIfAbsent(checkpoint(head.slot()), CHECKPOINT.encode(head));
+    }
+
+    /** The slot of the newest checkpoint, or 0. */
+    public long latestCheckpointSlot() {
+        return store.list(checkpoints, 1).stream()
+                .mapToLong(found -> COUNTDOWN_START - number(found.location()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
+    public void trimThrough(long checkpointSlot) {
+        for (Boundary highest = boundary(); highest.firstSlot() <= checkpointSlot; highest = boundary()) {
+            Boundary raised = new Boundary(highest.generation() + 1, checkpointSlot + 1);
+            store.putIfAbsent(boundaryName(raised.generation()), BOUNDARY.encode(raised));
+        }
+        store.delete(listed(slots)
+                .filter(location -> number(location) <= checkpointSlot)
+                .toList());
+        store.delete(listed(checkpoints)
+                .filter(location -> COUNTDOWN_START - number(location) < checkpointSlot)
+                .toList());
+    }
+
+    static byte[] encode(Batch batch) {
+        return BATCH.encode(batch);
+    }
+
+    /** Returns false if the slot is taken, perhaps by these very bytes. */
+    boolean tryWrite(long slot, byte[] batch) {
+        return store.putIfAbsent(slot(slot), batch);
+    }
+
+    Optional<byte[]> read(long slot) {
+        try {
+            return Optional.of(store.get(slot(slot)));
+        } catch (MissingObjectException absent) {
+            return Optional.empty();
+        }
+    }
+
+    boolean exists(long slot) {
+        return store.stat(slot(slot)).isPresent();
+    }
+
+    long highestListedSlot() {
+        return listed(slots).mapToLong(TableLog::number).max().orElse(0);
+    }
+
+    /** Applies the slot after a head. The caller has checked the boundary since it read the bytes. */
+    Head replay(Head head, byte[] bytes) {
+        String location = slot(head.slot() + 1);
+        Batch batch = BATCH.decode(bytes, location);
+        if (!batch.previousToken().equals(head.token())) {
+            throw new DamagedObjectException(location, "it does not continue the slot before it");
+        }
+        TableState state = head.state();
+        for (Change change : batch.changes()) {
+            state = StateMachine.apply(state, change, batch.timeMillis());
+        }
+        return new Head(head.slot() + 1, batch.token(), state);
+    }
+
+    Head readCheckpoint(long slot) {
+        Head head = CHECKPOINT.decode(store.get(checkpoint(slot)), checkpoint(slot));
+        if (head.slot() != slot) {
+            throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
+        }
+        return head;
+    }
+
+    /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */
+    boolean trusts(long slot) {
+        return boundary().firstSlot() <= slot;
+    }
+
+    MissingObjectException missingSlot(long slot) {
+        return new MissingObjectException(slot(slot));
+    }
+
+    MissingObjectException missingCheckpoint() {
+        return new MissingObjectException(checkpoint(boundary().firstSlot() - 1));
+    }
+
+    private Boundary boundary() {
+        Boundary known = Objects.requireNonNull(knownBoundary.get());
+        if (store.stat(boundaryName(known.generation() + 1)).isEmpty()) {
+            return known;
+        }
+        String highest = store.list(boundaries, 1).getFirst().location();
+        Boundary found = BOUNDARY.decode(store.get(highest), highest);
+        knownBoundary.compareAndSet(known, found);
+        return found;
+    }
+
+    private Stream<String> listed(String folder) {
+        return store.list(folder, Integer.MAX_VALUE).stream().map(ObjectInfo::location);
+    }
+
+    private String slot(long slot) {
+        return slots + digits(slot);
+    }
+
+    private String checkpoint(long slot) {
+        return checkpoints + digits(COUNTDOWN_START - slot);
+    }
+
+    private String boundaryName(long generation) {
+        return boundaries + digits(COUNTDOWN_START - generation);
+    }
+
+    private static String digits(long number) {
+        String text = Long.toString(number);
+        return "0".repeat(NUMBER_DIGITS - text.length()) + text;
+    }
+
+    private static long number(String location) {
+        return Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+    }
+}

@@ -1,0 +1,2 @@
+/** The log on the object store: appending, following, checkpoints and the catalog. */
+package io.tidemark.timeline.log;

@@ -1,0 +1,47 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.format.parquet.ParquetSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data file and its life on the timeline.
+ *
+ * @param owned whether cleanup deletes it once it has expired
+ * @param part its place among the parts of the commit that added it
+ * @param settledThrough every commit up to this instant that supersedes one of its rows is in its vector
+ */
+public record DataFile(
+        long id,
+        ParquetSource source,
+        boolean owned,
+        long addedAt,
+        int part,
+        long removedAt,
+        long settledThrough,
+        @Nullable VectorRef vector) {
+    public static final long NOT_REMOVED = Long.MAX_VALUE;
+
+    public int rows() {
+        return source.rows();
+    }
+
+    public boolean visibleAt(long instant) {
+        return addedAt <= instant && instant < removedAt;
+    }
+
+    public boolean removed() {
+        return removedAt != NOT_REMOVED;
+    }
+
+    public DataFile withRemovedAt(long instant) {
+        return new DataFile(id, source, owned, addedAt, part, instant, settledThrough, vector);
+    }
+
+    public DataFile withVector(VectorRef grown) {
+        return new DataFile(id, source, owned, addedAt, part, removedAt, settledThrough, grown);
+    }
+
+    DataFile withSettledThrough(long instant) {
+        return new DataFile(id, source, owned, addedAt, part, removedAt, instant, vector);
+    }
+}

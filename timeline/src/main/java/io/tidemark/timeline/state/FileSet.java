@@ -1,0 +1,54 @@
+package io.tidemark.timeline.state;
+
+import java.util.List;
+import java.util.Objects;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/**
+ * Every file that has not expired. Read files through {@link TableState}, which brings their settled instant up to date.
+ *
+ * @param live totals of the files in the latest instant, dead rows included
+ * @param stored totals of all the files
+ * @param trash expired files that were handed over from outside the table's folder, until cleanup has deleted them
+ */
+public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, Totals stored, TreePSet<String> trash) {
+    static final FileSet EMPTY =
+            new FileSet(TreePMap.empty(), 0, new Totals(0, 0, 0), new Totals(0, 0, 0), TreePSet.empty());
+
+    public record Totals(int files, long rows, long bytes) {
+        Totals plus(int sign, DataFile file) {
+            return new Totals(
+                    files + sign,
+                    rows + (long) sign * file.rows(),
+                    bytes + sign * file.source().size());
+        }
+    }
+
+    public FileSet add(DataFile file) {
+        return new FileSet(byId.plus(file.id(), file), file.id() + 1, live.plus(1, file), stored.plus(1, file), trash);
+    }
+
+    public FileSet replace(DataFile file) {
+        return new FileSet(byId.plus(file.id(), file), nextId, live, stored, trash);
+    }
+
+    public FileSet remove(long id, long instant) {
+        DataFile file = Objects.requireNonNull(byId.get(id));
+        return new FileSet(byId.plus(id, file.withRemovedAt(instant)), nextId, live.plus(-1, file), stored, trash);
+    }
+
+    public FileSet expire(DataFile file) {
+        boolean handedOver = file.owned() && file.source().etag() != null;
+        return new FileSet(
+                byId.minus(file.id()),
+                nextId,
+                live,
+                stored.plus(-1, file),
+                handedOver ? trash.plus(file.source().location()) : trash);
+    }
+
+    public FileSet forgetTrash(List<String> deleted) {
+        return new FileSet(byId, nextId, live, stored, trash.minusAll(deleted));
+    }
+}

@@ -1,0 +1,4 @@
+package io.tidemark.timeline.state;
+
+/** The server that wrote the last fence, and that fence's instant. The URL is empty before the first fence. */
+public record Leader(String url, long epoch) {}

@@ -1,0 +1,93 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.UploadName;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.pcollections.TreePMap;
+
+/**
+ * What has been committed, so that nothing commits twice.
+ *
+ * @param recent request ids and uploads, remembered from {@code voidBefore} on
+ * @param takenIn files taken in place, remembered for good because their age says nothing
+ * @param voidBefore uploads with an earlier basis can no longer be committed
+ * @param marks a few instants with their times, from which cleanup picks the next {@code voidBefore}
+ */
+public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks) {
+    static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty());
+
+    /** What a commit uses up. */
+    public record Claim(String requestId, List<UploadName> uploads, List<String> files) {}
+
+    /** Returns the instant of the request's first commit, or nothing if it may commit now. Throws if it never may. */
+    public OptionalLong judge(Claim claim) {
+        OptionalLong first = recent.find("request " + claim.requestId(), voidBefore);
+        if (first.isPresent()) {
+            return first;
+        }
+        // Doubt comes before refusal: a forgotten request may have committed.
+        for (UploadName upload : claim.uploads()) {
+            if (upload.basis() < voidBefore) {
+                throw tooOld(claim, "part " + upload);
+            }
+        }
+        for (String file : claim.files()) {
+            if (takenIn.find(file, 0).orElse(Long.MAX_VALUE) < voidBefore) {
+                throw tooOld(claim, "file " + file);
+            }
+        }
+        claim.uploads().forEach(upload -> refuseIfUsed("Part " + upload, recent.find("upload " + upload, voidBefore)));
+        claim.files().forEach(file -> refuseIfUsed("File " + file, takenIn.find(file, 0)));
+        return OptionalLong.empty();
+    }
+
+    public boolean canStillCommit(UploadName upload) {
+        return upload.basis() >= voidBefore
+                && recent.find("upload " + upload, voidBefore).isEmpty();
+    }
+
+    public Ledger plus(Claim claim, long instant) {
+        Receipts names = recent.plus("request " + claim.requestId(), instant, voidBefore);
+        for (UploadName upload : claim.uploads()) {
+            names = names.plus("upload " + upload, instant, voidBefore);
+        }
+        Receipts files = takenIn;
+        for (String file : claim.files()) {
+            files = files.plus(file, instant, 0);
+        }
+        return new Ledger(names, files, voidBefore, marks);
+    }
+
+    public Ledger marked(long instant, long timeMillis, long spacingMillis) {
+        boolean due = marks.isEmpty() || Math.abs(timeMillis - marks.lastEntry().getValue()) >= spacingMillis;
+        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis)) : this;
+    }
+
+    /** The highest {@code voidBefore} that spares every upload begun after the given time. */
+    public long voidableAt(long timeMillis) {
+        return marks.descendingMap().entrySet().stream()
+                .filter(mark -> mark.getValue() <= timeMillis)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(voidBefore);
+    }
+
+    public Ledger voidedBefore(long instant) {
+        return instant <= voidBefore ? this : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false));
+    }
+
+    private static TidemarkException tooOld(Claim claim, String what) {
+        return ErrorCode.EXPIRED.error("Cannot tell whether request '" + claim.requestId() + "' committed: " + what
+                + " is older than the time for which requests are remembered");
+    }
+
+    private static void refuseIfUsed(String what, OptionalLong instant) {
+        if (instant.isPresent()) {
+            throw ErrorCode.REFUSED.error(
+                    what + " was already committed by another request, at instant " + instant.getAsLong());
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.ErrorCode;
+import java.time.Duration;
+
+/**
+ * How long a table keeps things.
+ *
+ * @param instantSeconds how long an instant stays readable after a later one replaced it
+ * @param requestSeconds how long request ids are remembered and uploads can be committed
+ * @param eraseSeconds how long a dead row, or a dead file's index entries, may stay in a file that is otherwise fine
+ */
+public record Retention(long instantSeconds, long requestSeconds, long eraseSeconds) {
+    private static final long MAX_SECONDS = Duration.ofDays(36_500).toSeconds();
+
+    public static final Retention DEFAULT = new Retention(
+            Duration.ofHours(1).toSeconds(),
+            Duration.ofDays(1).toSeconds(),
+            Duration.ofDays(10).toSeconds());
+
+    public Retention {
+        for (long seconds : new long[] {instantSeconds, requestSeconds, eraseSeconds}) {
+            if (seconds < 0 || seconds > MAX_SECONDS) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid retention " + seconds + ": give 0 to " + MAX_SECONDS + " seconds");
+            }
+        }
+    }
+
+    public Retention withInstantSeconds(long seconds) {
+        return new Retention(seconds, requestSeconds, eraseSeconds);
+    }
+}

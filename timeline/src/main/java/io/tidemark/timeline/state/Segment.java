@@ -1,0 +1,74 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The files from one id up to another, which become one run: first sorted piece by piece, then merged range by range.
+ *
+ * @param pieces by first file id
+ * @param cuts between the ranges; null until all pieces are sorted
+ * @param ranges the merged ones, by number
+ */
+public record Segment(
+        long fromId,
+        long toId,
+        TreePMap<Long, Piece> pieces,
+        @Nullable List<Cut> cuts,
+        TreePMap<Integer, List<Shard>> ranges) {
+    /** Covers the files from one id up to another that were retained when it was sorted. */
+    public record Piece(long fromId, long toId, Run run) {}
+
+    public static Segment unsorted(long fromId, long toId) {
+        return new Segment(fromId, toId, TreePMap.empty(), null, TreePMap.empty());
+    }
+
+    public Segment plus(Piece piece) {
+        return new Segment(fromId, toId, pieces.plus(piece.fromId(), piece), cuts, ranges);
+    }
+
+    public Segment cutAt(List<Cut> chosen) {
+        return new Segment(fromId, toId, pieces, chosen, ranges);
+    }
+
+    public Segment plus(int range, List<Shard> shards) {
+        return new Segment(fromId, toId, pieces, cuts, ranges.plus(range, shards));
+    }
+
+    /** Whether the piece lies in this segment and overlaps no other. */
+    public boolean hasRoomFor(Piece piece) {
+        Map.Entry<Long, Piece> before = pieces.lowerEntry(piece.toId());
+        return fromId <= piece.fromId()
+                && piece.toId() <= toId
+                && (before == null || before.getValue().toId() <= piece.fromId());
+    }
+
+    public boolean sorted() {
+        return pieces.values().stream()
+                        .mapToLong(piece -> piece.toId() - piece.fromId())
+                        .sum()
+                == toId - fromId;
+    }
+
+    public boolean merged() {
+        return cuts != null && ranges.size() == cuts.size() + 1;
+    }
+
+    public List<Run> pieceRuns() {
+        return pieces.values().stream().map(Piece::run).toList();
+    }
+
+    public List<Shard> mergedShards() {
+        return ranges.values().stream().flatMap(List::stream).toList();
+    }
+
+    public Stream<Shard> shards() {
+        return Stream.concat(pieceRuns().stream().flatMap(run -> run.shards().stream()), mergedShards().stream());
+    }
+}

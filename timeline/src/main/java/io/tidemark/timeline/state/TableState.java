@@ -1,0 +1,142 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Schema;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * A table as of one instant, with everything needed to read the retained instants before it. Immutable: the next
+ * state shares nearly all of its structure.
+ *
+ * @param horizon the oldest instant that can be read
+ * @param indexes by id
+ * @param pins by id
+ * @param history the retained events that users can see, by instant
+ */
+public record TableState(
+        TableHeader header,
+        long instant,
+        long horizon,
+        Leader leader,
+        FileSet files,
+        Tail tail,
+        TreePMap<Long, Index> indexes,
+        TreePMap<Long, Pin> pins,
+        Ledger ledger,
+        TreePMap<Long, Event> history) {
+
+    /** The state before a log's first record. */
+    public static final TableState UNBORN = new TableState(
+            new TableHeader("", "", new Schema(List.of(), List.of()), Retention.DEFAULT, false),
+            0,
+            1,
+            new Leader("", 0),
+            FileSet.EMPTY,
+            Tail.EMPTY,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            Ledger.EMPTY,
+            TreePMap.empty());
+
+    public String id() {
+        return header.id();
+    }
+
+    public String name() {
+        return header.name();
+    }
+
+    public Schema schema() {
+        return header.schema();
+    }
+
+    public TablePaths paths() {
+        return new TablePaths(id());
+    }
+
+    /** What writers need: the schema, and the indexes to write entries for. */
+    public TableSpec spec() {
+        return new TableSpec(
+                id(),
+                instant,
+                schema(),
+                indexes.values().stream()
+                        .filter(Index::maintained)
+                        .map(Index::spec)
+                        .toList());
+    }
+
+    /** Null once the file has expired. */
+    public @Nullable DataFile file(long id) {
+        DataFile file = files.byId().get(id);
+        return file == null ? null : tail.current(file);
+    }
+
+    /** In id order. */
+    public Stream<DataFile> filesAt(long at) {
+        return files.byId().values().stream().filter(file -> file.visibleAt(at)).map(tail::current);
+    }
+
+    /** The files of every retained instant, in id order. */
+    public Stream<DataFile> retainedFiles() {
+        return retainedFiles(0, Long.MAX_VALUE);
+    }
+
+    public Stream<DataFile> retainedFiles(long fromId, long toId) {
+        return files.byId().subMap(fromId, toId).values().stream()
+                .filter(file -> file.removedAt() > horizon)
+                .map(tail::current);
+    }
+
+    public boolean retains(long fileId) {
+        DataFile file = files.byId().get(fileId);
+        return file != null && file.removedAt() > horizon;
+    }
+
+    public Optional<Index> findIndex(String name) {
+        return indexes.values().stream()
+                .filter(index -> index.name().equals(name))
+                .findFirst();
+    }
+
+    public Index index(String name) {
+        return findIndex(name)
+                .orElseThrow(() -> ErrorCode.NOT_FOUND.error("Table '" + name() + "' has no index '" + name + "'"));
+    }
+
+    public Index index(long id) {
+        Index index = indexes.get(id);
+        if (index == null) {
+            throw ErrorCode.NOT_FOUND.error("The index planned at instant " + id + " has been dropped");
+        }
+        return index;
+    }
+
+    public void checkReadable(long at) {
+        if (at > instant || at < 0) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid instant " + at + ": the latest of table '" + name() + "' is " + instant);
+        }
+        if (at < horizon) {
+            throw ErrorCode.EXPIRED.error(
+                    "Instant " + at + " has expired: the oldest of table '" + name() + "' is " + horizon);
+        }
+    }
+
+    /** The instant of the last retained event at or before a wall-clock time, by the sequencer's clock. */
+    public OptionalLong instantAt(long timeMillis) {
+        for (Event event : history.descendingMap().values()) {
+            if (event.timeMillis() <= timeMillis) {
+                return OptionalLong.of(event.instant());
+            }
+        }
+        return OptionalLong.empty();
+    }
+}

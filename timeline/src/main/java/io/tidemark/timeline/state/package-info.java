@@ -1,0 +1,2 @@
+/** A table's immutable state. */
+package io.tidemark.timeline.state;
