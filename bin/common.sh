@@ -1,0 +1,76 @@
+# shellcheck shell=bash
+# Shared by the scripts beside it: finds the JDK and other programs, and installs those that are missing.
+
+root=$(cd "${BASH_SOURCE[0]%/*}/.." && pwd)
+tools=$root/.tools
+
+# Java decodes arguments and file names by the locale, and the default one knows only ASCII.
+case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+
+fail() {
+  echo "$*" >&2
+  exit 1
+}
+
+# locked NAME COMMAND...: runs the command while no other process holds NAME. macOS has perl but no flock.
+locked() {
+  mkdir -p "$tools"
+  (
+    if command -v flock >/dev/null; then flock 9; else perl -e 'flock(STDOUT, 2) or die $!' >&9; fi
+    "${@:2}" 9>&-
+  ) 9>"$tools/$1.lock"
+}
+
+# install_package NAME PACKAGE: the marker tells a finished install from an interrupted one.
+install_package() {
+  [[ -e $tools/$1/.installed ]] && return
+  echo "Installing $2 from conda-forge into $tools/$1" >&2
+  rm -rf "${tools:?}/$1"
+  micromamba create --yes --quiet --prefix "$tools/$1" --override-channels --channel conda-forge "$2" </dev/null >&2 ||
+    fail "Cannot install $2 from conda-forge."
+  touch "$tools/$1/.installed"
+}
+
+# provide NAME PACKAGE ADVICE
+provide() {
+  [[ -e $tools/$1/.installed ]] && return
+  command -v micromamba >/dev/null ||
+    fail "Cannot find $1. $3, or install micromamba and run this again to get conda-forge's $2."
+  locked "$1" install_package "$1" "$2"
+}
+
+# use_java PROGRAM: sets JAVA_HOME to a Java 25 that has the program, java or javac.
+use_java() {
+  local home
+  for home in "${JAVA_HOME:-}" /usr/lib/jvm/* /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    "${HOME:-}"/.sdkman/candidates/java/* /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    use_java_at "$home" "$1" && return
+  done
+  home=$(readlink -f "$(command -v "$1")" 2>/dev/null) && use_java_at "${home%/bin/*}" "$1" && return
+  provide jdk openjdk=25 "Install a JDK 25 and set JAVA_HOME to it"
+  use_java_at "$tools/jdk/lib/jvm" "$1" || fail "Cannot use the JDK in $tools/jdk. Delete it and run this again."
+}
+
+use_java_at() {
+  [[ -x $1/bin/$2 && -r $1/release && $(<"$1/release") == *'JAVA_VERSION="25'[.\"]* ]] && export JAVA_HOME=$1
+}
+
+listed_programs() {
+  awk '/^[^#]/ { print $1 }' "$root/bin/tools.txt"
+}
+
+# use_program PROGRAM: puts a program of tools.txt on the PATH.
+use_program() {
+  command -v "$1" >/dev/null && return
+  local package
+  package=$(awk -v program="$1" '$1 == program { print $2 }' "$root/bin/tools.txt")
+  [[ $package ]] || fail "Cannot install $1: it is not in bin/tools.txt."
+  provide "$1" "$package" "Put $1 on the PATH"
+  export PATH=$PATH:$tools/$1/bin
+}
+
+# Builds modules side by side, with four cores for each.
+maven() {
+  use_program mvn
+  (cd "$root" && mvn --batch-mode --no-transfer-progress --threads $((($(getconf _NPROCESSORS_ONLN) + 3) / 4)) "$@")
+}
