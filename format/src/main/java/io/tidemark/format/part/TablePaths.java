@@ -1,7 +1,9 @@
 package io.tidemark.format.part;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +23,16 @@ public record TablePaths(String tableId) {
 
     public String work() {
         return root() + "work/";
+    }
+
+    /** Iceberg metadata and delete files, in a folder for each hour. They can all be made again. */
+    public String iceberg() {
+        return root() + "iceberg/";
+    }
+
+    /** The folder for the snapshots of that hour. Folders sort by time. */
+    public String iceberg(long snapshotMillis) {
+        return iceberg() + String.format(Locale.ROOT, "%08d/", TimeUnit.MILLISECONDS.toHours(snapshotMillis));
     }
 
     /** The start of every name that is written under one pin. */

@@ -4,11 +4,23 @@ import io.tidemark.core.ErrorCode;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A table's columns, and the ids of those that make its record key. */
-public record Schema(List<Column> columns, List<Integer> key) {
+/**
+ * A table's columns, and the ids of those that make its record key.
+ *
+ * @param reservedIds ids up to this one are not given to new columns, because imported files may hold dropped ones
+ */
+public record Schema(List<Column> columns, List<Integer> key, int reservedIds) {
     public Schema {
         columns = List.copyOf(columns);
         key = List.copyOf(key);
+    }
+
+    public Schema(List<Column> columns, List<Integer> key) {
+        this(columns, key, 0);
+    }
+
+    public int lastColumnId() {
+        return Math.max(reservedIds, Schemas.highestId(columns));
     }
 
     public boolean keyed() {

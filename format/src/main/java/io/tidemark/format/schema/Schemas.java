@@ -45,8 +45,8 @@ public final class Schemas {
         }
         Column added = new Column(0, definition.name(), Types.parse(definition.type()), false);
         List<Column> columns = new ArrayList<>(schema.columns());
-        columns.addAll(number(List.of(added), new AtomicInteger(highestId(schema.columns()))::incrementAndGet));
-        return new Schema(columns, schema.key());
+        columns.addAll(number(List.of(added), new AtomicInteger(schema.lastColumnId())::incrementAndGet));
+        return new Schema(columns, schema.key(), schema.reservedIds());
     }
 
     /** Nested fields count too. */

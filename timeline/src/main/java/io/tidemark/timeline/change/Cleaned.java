@@ -3,6 +3,7 @@ package io.tidemark.timeline.change;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Moves the horizon, voids old uploads and names dead files. Only after this may their objects be deleted.
@@ -33,6 +34,8 @@ public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, Li
     public void apply(Draft draft) {
         draft.horizon = Math.max(draft.horizon, horizon);
         draft.history = draft.history.tailMap(draft.horizon, true);
+        draft.snapshots =
+                draft.snapshots.tailMap(Objects.requireNonNullElse(draft.snapshots.floorKey(draft.horizon), 0L), true);
         draft.ledger = draft.ledger.voidedBefore(voidBefore);
         draft.files = draft.files.forgetTrash(deletedTrash);
         for (long id : expiredFiles) {

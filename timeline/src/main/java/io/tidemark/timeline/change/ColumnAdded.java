@@ -1,27 +1,41 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.stream.Collectors;
 
-/** Appends an optional column, which is null in older files. {@code schema} is the whole new schema. */
+/** Appends optional columns, which are null in older files. {@code schema} is the whole new schema. */
 public record ColumnAdded(Schema schema) implements Change {
     @Override
     public Verdict decide(TableState state) {
-        if (schema.columns().getLast().required()) {
-            throw ErrorCode.INVALID.error("Cannot add required column '"
-                    + schema.columns().getLast().name() + "': older rows have no value for it");
+        List<Column> previous = state.schema().columns();
+        Checks.require(
+                schema.columns().size() > previous.size()
+                        && schema.columns().subList(0, previous.size()).equals(previous),
+                "The table's columns changed meanwhile. Try again.");
+        for (Column column : addedTo(state)) {
+            if (column.required()) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot add required column '" + column.name() + "': older rows have no value for it");
+            }
         }
-        Schema previous =
-                new Schema(schema.columns().subList(0, schema.columns().size() - 1), schema.key());
-        Checks.require(previous.equals(state.schema()), "The table's columns changed meanwhile. Try again.");
         return Verdict.RECORD;
     }
 
     @Override
     public void apply(Draft draft) {
         draft.header = draft.header.withSchema(schema);
-        draft.note(Event.Kind.ADD_COLUMN, schema.columns().getLast().name());
+        draft.note(
+                Event.Kind.ADD_COLUMN,
+                addedTo(draft.before).stream().map(Column::name).collect(Collectors.joining(", ")));
+    }
+
+    private List<Column> addedTo(TableState state) {
+        return schema.columns()
+                .subList(state.schema().columns().size(), schema.columns().size());
     }
 }

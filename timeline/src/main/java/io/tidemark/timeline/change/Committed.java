@@ -9,7 +9,9 @@ import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 
@@ -18,8 +20,20 @@ import java.util.OptionalLong;
  *
  * @param firstImport the files go into a keyed table that was never written, so they carry no keys
  * @param handOver cleanup may delete the files that are taken in place, once they have expired
+ * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
  */
-public record Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport, boolean handOver) implements Change {
+public record Committed(
+        Ledger.Claim claim,
+        List<Part> parts,
+        boolean firstImport,
+        boolean handOver,
+        Map<Integer, VectorRef> vectors,
+        SnapshotTerms terms)
+        implements Change {
+    public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport, boolean handOver) {
+        this(claim, parts, firstImport, handOver, Map.of(), SnapshotTerms.NONE);
+    }
+
     public static boolean neverWritten(TableState state) {
         return state.files().nextId() == 0;
     }
@@ -33,6 +47,7 @@ public record Committed(Ledger.Claim claim, List<Part> parts, boolean firstImpor
         if (firstImport && !neverWritten(state)) {
             throw ErrorCode.UNAVAILABLE.error("Another commit came before this first import. Repeat the request.");
         }
+        terms.check(state);
         return Verdict.RECORD;
     }
 
@@ -52,6 +67,7 @@ public record Committed(Ledger.Claim claim, List<Part> parts, boolean firstImpor
         for (int i = 0; i < parts.size(); i++) {
             ParquetSource data = parts.get(i).data();
             if (data != null && data.rows() > 0) {
+                VectorRef vector = vectors.get(i);
                 boolean owned = handOver || data.etag() == null;
                 draft.addFile(
                         new DataFile(
@@ -62,10 +78,11 @@ public record Committed(Ledger.Claim claim, List<Part> parts, boolean firstImpor
                                 i,
                                 DataFile.NOT_REMOVED,
                                 settledThrough,
-                                null),
+                                vector == null ? null : vector.since(draft.timeMillis)),
                         parts.get(i).entries());
             }
         }
+        draft.noteWrite(terms);
         FileSet.Totals before = draft.before.files().live();
         FileSet.Totals after = draft.files.live();
         draft.note(

@@ -25,7 +25,8 @@ public record Compacted(
     @Override
     public Verdict decide(TableState state) {
         Checks.require(
-                settledThrough >= Checks.pin(state, pin).settledThrough(), "The tail may lack keys that the output needs");
+                settledThrough >= Checks.pin(state, pin).settledThrough(),
+                "The tail may lack keys that the output needs");
         for (long id : inputs) {
             DataFile input = state.file(id);
             Checks.require(input != null && !input.removed(), "An input of the compaction is no longer in the table");
@@ -51,6 +52,7 @@ public record Compacted(
                             null),
                     entries);
         }
+        draft.noteCompaction();
         draft.note(Event.Kind.COMPACT, "", inputs.size(), output == null ? 0 : output.rows());
     }
 }

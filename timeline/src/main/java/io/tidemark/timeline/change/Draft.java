@@ -10,6 +10,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -35,6 +36,7 @@ public final class Draft {
     TreePMap<Long, Pin> pins;
     Ledger ledger;
     TreePMap<Long, Event> history;
+    TreePMap<Long, Snapshot> snapshots;
 
     Draft(TableState before, long timeMillis) {
         this.before = before;
@@ -49,6 +51,7 @@ public final class Draft {
         pins = before.pins();
         ledger = before.ledger();
         history = before.history();
+        snapshots = before.snapshots();
     }
 
     void note(Event.Kind kind, String detail) {
@@ -57,6 +60,21 @@ public final class Draft {
 
     void note(Event.Kind kind, String detail, int fileCount, long rows) {
         history = history.plus(instant, new Event(instant, timeMillis, kind, detail, fileCount, rows));
+    }
+
+    void noteWrite(SnapshotTerms terms) {
+        addSnapshot(terms.id() == 0 ? instant : terms.id(), instant, terms.summary());
+    }
+
+    void noteCompaction() {
+        addSnapshot(instant, snapshots.lastEntry().getValue().lastWrite(), Map.of());
+    }
+
+    private void addSnapshot(long id, long lastWrite, Map<String, String> summary) {
+        Snapshot parent = snapshots.isEmpty() ? null : snapshots.lastEntry().getValue();
+        long parentId = parent == null ? 0 : parent.id();
+        long time = parent == null ? timeMillis : Math.max(timeMillis, parent.timeMillis());
+        snapshots = snapshots.plus(instant, new Snapshot(instant, id, parentId, time, lastWrite, summary));
     }
 
     void updateIndex(long id, UnaryOperator<Index> update) {
@@ -95,6 +113,7 @@ public final class Draft {
                 indexes,
                 pins,
                 ledger.marked(instant, timeMillis, spacingMillis),
-                history);
+                history,
+                snapshots);
     }
 }

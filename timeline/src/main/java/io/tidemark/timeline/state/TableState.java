@@ -19,6 +19,7 @@ import org.pcollections.TreePMap;
  * @param indexes by id
  * @param pins by id
  * @param history the retained events that users can see, by instant
+ * @param snapshots by instant, from the one that is in force at the horizon
  */
 public record TableState(
         TableHeader header,
@@ -30,7 +31,8 @@ public record TableState(
         TreePMap<Long, Index> indexes,
         TreePMap<Long, Pin> pins,
         Ledger ledger,
-        TreePMap<Long, Event> history) {
+        TreePMap<Long, Event> history,
+        TreePMap<Long, Snapshot> snapshots) {
 
     /** The state before a log's first record. */
     public static final TableState UNBORN = new TableState(
@@ -43,6 +45,7 @@ public record TableState(
             TreePMap.empty(),
             TreePMap.empty(),
             Ledger.EMPTY,
+            TreePMap.empty(),
             TreePMap.empty());
 
     public String id() {

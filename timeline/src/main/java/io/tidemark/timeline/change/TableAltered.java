@@ -1,0 +1,35 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** Changes a table's properties, and adds any columns in the same step. */
+public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> set, List<String> removed)
+        implements Change {
+    private static final int MAX_PROPERTIES = 1_000;
+
+    @Override
+    public Verdict decide(TableState state) {
+        if (propertiesAfter(state.header()).size() > MAX_PROPERTIES) {
+            throw ErrorCode.INVALID.error("Cannot keep more than " + MAX_PROPERTIES + " properties on a table");
+        }
+        return columns == null ? Verdict.RECORD : columns.decide(state);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.header = draft.header.withProperties(propertiesAfter(draft.header));
+        if (columns != null) {
+            columns.apply(draft);
+        }
+    }
+
+    private TreePMap<String, String> propertiesAfter(TableHeader header) {
+        return header.properties().minusAll(removed).plusAll(set);
+    }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.timeline.state;
+
+import java.util.Map;
+
+/**
+ * An instant at which the table's rows or files changed. It stands for every instant until the next one.
+ *
+ * @param id what Iceberg clients call it: the instant, unless one of them made the commit and chose an id
+ * @param parentId 0 for the first
+ * @param timeMillis never before its parent's
+ * @param lastWrite the latest commit up to here, which is this instant unless it is a compaction
+ * @param summary what the writer said about it
+ */
+public record Snapshot(
+        long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
+    public boolean compaction() {
+        return lastWrite != instant;
+    }
+}
