@@ -1,4 +1,50 @@
 package io.tidemark.format.run;
 
+import java.util.Arrays;
+import java.util.HexFormat;
+
 /** A point in the (key, row ordinal) order of a run's entries. */
-public record Cut(byte[] key, int ordinal) {}
+public record Cut(byte[] key, int ordinal) implements Comparable<Cut> {
+    /** No entry lies below this. */
+    static final Cut START = new Cut(new byte[0], 0);
+
+    private static final int MAX_RECORDED_KEY_BYTES = 128;
+
+    @Override
+    public int compareTo(Cut other) {
+        int byKey = Arrays.compareUnsigned(key, other.key);
+        return byKey != 0 ? byKey : Integer.compare(ordinal, other.ordinal);
+    }
+
+    /** A cut at or below this one that is short enough for the log. */
+    Cut shortenedDown() {
+        return key.length <= MAX_RECORDED_KEY_BYTES ? this : new Cut(Arrays.copyOf(key, MAX_RECORDED_KEY_BYTES), 0);
+    }
+
+    /** A cut at or above this one that is short enough for the log, if there is one. */
+    Cut shortenedUp() {
+        for (int end = MAX_RECORDED_KEY_BYTES; end < key.length; end++) {
+            if (key[end - 1] != (byte) 0xFF) {
+                byte[] above = Arrays.copyOf(key, end);
+                above[end - 1]++;
+                return new Cut(above, 0);
+            }
+        }
+        return this;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Cut cut && compareTo(cut) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Arrays.hashCode(key) + ordinal;
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(key) + "@" + ordinal;
+    }
+}

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * rows of the files listed before its own. A run has at most {@link #MAX_ROWS} rows.
  *
  * @param fileIds the covered files; entries of a {@link #DROPPED} one are to be ignored
- * @param shards in entry order
+ * @param shards in entry order, except in a piece that is only to be merged
  */
 public record Run(long[] fileIds, int[] fileRows, List<Shard> shards) {
     public static final long DROPPED = -1;

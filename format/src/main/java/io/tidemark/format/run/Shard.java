@@ -6,6 +6,14 @@ import java.util.List;
 /**
  * The entries of one key range of a run.
  *
+ * @param checksum of the directory, which holds those of the blocks, so no other bytes can pass for this shard
+ * @param first at or below every entry
+ * @param last at or above every entry
  * @param samples evenly spaced entries, from which a merge picks its ranges without reading the shard
  */
-public record Shard(Slice slice, int directoryLength, int entries, Cut first, Cut last, List<Cut> samples) {}
+public record Shard(
+        Slice slice, int directoryLength, int checksum, int entries, Cut first, Cut last, List<Cut> samples) {
+    ShardAddress address() {
+        return new ShardAddress(slice, directoryLength, checksum);
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.format.run;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/**
+ * Packs unsigned numbers of up to 48 bits, lowest bit first. Every call may touch {@link #PADDING} bytes past its end.
+ *
+ * <pre>
+ * packed(n, width) = n numbers of that many bits, then zeros up to a byte
+ * stream(n)        = for every 64 numbers, or fewer at the end: width:u8 packed
+ * </pre>
+ */
+final class Bits {
+    static final int PADDING = Long.BYTES;
+    static final int GROUP = 64;
+
+    private static final int MAX_WIDTH = 48;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Bits() {}
+
+    static long getLong(byte[] bytes, int at) {
+        return (long) LONG.get(bytes, at);
+    }
+
+    static void putLong(byte[] bytes, int at, long value) {
+        LONG.set(bytes, at, value);
+    }
+
+    static int maxStreamBytes(int count) {
+        return count * (MAX_WIDTH / Byte.SIZE) + count / GROUP + 1;
+    }
+
+    /** Returns the position after the stream. */
+    static int writeStream(long[] values, int from, int to, byte[] target, int start) {
+        int at = start;
+        for (int first = from; first < to; first += GROUP) {
+            at = writeGroup(values, first, Math.min(to, first + GROUP), target, at);
+        }
+        return at;
+    }
+
+    /** Returns the position after the stream. */
+    static int readStream(byte[] source, int start, long[] values, int from, int to) {
+        int at = start;
+        for (int first = from; first < to; first += GROUP) {
+            at = readGroup(source, at, values, first, Math.min(to, first + GROUP));
+        }
+        return at;
+    }
+
+    /** The position after a stream of 1 to {@link #GROUP} numbers. */
+    static int skipGroup(byte[] source, int start, int count) {
+        return start + 1 + (count * width(source, start) + Byte.SIZE - 1) / Byte.SIZE;
+    }
+
+    private static int writeGroup(long[] values, int from, int to, byte[] target, int start) {
+        long union = 0;
+        for (int i = from; i < to; i++) {
+            union |= values[i];
+        }
+        int width = Long.SIZE - Long.numberOfLeadingZeros(union);
+        target[start] = (byte) width;
+        int at = start + 1;
+        long pending = 0;
+        int pendingBits = 0;
+        for (int i = from; i < to; i++) {
+            pending |= values[i] << pendingBits;
+            pendingBits += width;
+            putLong(target, at, pending);
+            at += pendingBits >>> 3;
+            pending >>>= pendingBits & ~7;
+            pendingBits &= 7;
+        }
+        return pendingBits == 0 ? at : at + 1;
+    }
+
+    private static int readGroup(byte[] source, int start, long[] values, int from, int to) {
+        int width = width(source, start);
+        long mask = (1L << width) - 1;
+        int bit = 0;
+        for (int i = from; i < to; i++) {
+            values[i] = (getLong(source, start + 1 + (bit >>> 3)) >>> (bit & 7)) & mask;
+            bit += width;
+        }
+        return skipGroup(source, start, to - from);
+    }
+
+    private static int width(byte[] source, int at) {
+        return Objects.checkIndex(source[at], MAX_WIDTH + 1);
+    }
+}

@@ -1,0 +1,161 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a shard, which says where its blocks are. All numbers are little-endian.
+ *
+ * <pre>
+ * shard     = block* directory
+ * directory = Envelope("TMRN", 1) of:
+ *             layout:u8 piece:u8 blocks:u32 entries:u32[blocks] blockEnds:u32[blocks] crc32c:u32[blocks]
+ *             ordinals:u32[blocks + 1] keyEnds:u32[blocks + 1] keys directoryLength:u32
+ * </pre>
+ *
+ * The ordinals and keys are cuts: each block's floor, then the shard's last entry. Layout is 0 for sorted, 1 for hash.
+ */
+final class Directory {
+    static final Envelope ENVELOPE = new Envelope("TMRN", 1);
+
+    private static final int ENTRIES_PER_PIECE_SAMPLE = 1 << 16;
+    private static final int ENTRIES_PER_SAMPLE = 1 << 20;
+    private static final int MAX_SAMPLES = 64;
+
+    private final Layout layout;
+    private final boolean piece;
+    private final int length;
+    private final int checksum;
+    private final int[] entries;
+    private final int[] blockEnds;
+    private final int[] checksums;
+    private final int[] ordinals;
+    private final int[] keyEnds;
+    private final byte[] keys;
+
+    /** @param shardLength the bytes of the blocks and the directory together */
+    static Directory parse(byte[] sealed, long shardLength, String location) {
+        ByteBuffer body = ENVELOPE.open(sealed, location);
+        try {
+            Directory directory = new Directory(body, sealed);
+            directory.check(shardLength);
+            return directory;
+        } catch (RuntimeException e) {
+            throw new DamagedObjectException(location, "its directory is malformed", e);
+        }
+    }
+
+    private Directory(ByteBuffer body, byte[] sealed) {
+        length = sealed.length;
+        checksum = Envelope.checksum(sealed, 0, length - Integer.BYTES);
+        layout = Objects.checkIndex(body.get(), 2) == 0 ? Layout.SORTED : Layout.HASH;
+        piece = body.get() != 0;
+        int blocks = Objects.checkIndex(body.getInt(), length);
+        entries = ints(body, blocks);
+        blockEnds = ints(body, blocks);
+        checksums = ints(body, blocks);
+        ordinals = ints(body, blocks + 1);
+        keyEnds = ints(body, blocks + 1);
+        keys = new byte[Objects.checkIndex(keyEnds[blocks], length)];
+        body.get(keys);
+    }
+
+    private static int[] ints(ByteBuffer body, int count) {
+        int[] values = new int[count];
+        body.asIntBuffer().get(values);
+        body.position(body.position() + count * Integer.BYTES);
+        return values;
+    }
+
+    private void check(long shardLength) {
+        for (int block = 0; block < blocks(); block++) {
+            Objects.checkIndex(entries[block] - 1, Block.MAX_ENTRIES);
+            Objects.checkIndex(start(block), blockEnds[block]);
+            Objects.checkFromToIndex(keyEnds[block], keyEnds[block + 1], keys.length);
+        }
+        if (start(blocks()) + (long) length != shardLength) {
+            throw new IllegalArgumentException("its blocks end at " + start(blocks()));
+        }
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    int length() {
+        return length;
+    }
+
+    int checksum() {
+        return checksum;
+    }
+
+    int blocks() {
+        return entries.length;
+    }
+
+    int entries(int block) {
+        return entries[block];
+    }
+
+    /** The offset in the shard; for the block after the last, that of the directory. */
+    int start(int block) {
+        return block == 0 ? 0 : blockEnds[block - 1];
+    }
+
+    int blockChecksum(int block) {
+        return checksums[block];
+    }
+
+    /** At or below the block's entries, and above all before them. */
+    Cut floor(int block) {
+        return new Cut(Arrays.copyOfRange(keys, block == 0 ? 0 : keyEnds[block - 1], keyEnds[block]), ordinals[block]);
+    }
+
+    /** The first block that can hold an entry at or above the cut. */
+    int firstBlockFrom(Cut cut) {
+        return Math.max(0, Search.first(0, blocks(), block -> floor(block).compareTo(cut) > 0) - 1);
+    }
+
+    /** The first block that holds no entry below the cut. */
+    int endBlockBefore(@Nullable Cut cut) {
+        return cut == null
+                ? blocks()
+                : Search.first(0, blocks(), block -> floor(block).compareTo(cut) >= 0);
+    }
+
+    Shard describe(String location, long offset) {
+        int total = Arrays.stream(entries).sum();
+        return new Shard(
+                new Slice(location, offset, start(blocks()) + (long) length),
+                length,
+                checksum,
+                total,
+                floor(0).shortenedDown(),
+                floor(blocks()).shortenedUp(),
+                samples(total));
+    }
+
+    private List<Cut> samples(int total) {
+        int wanted = 1 + (total - 1) / (piece ? ENTRIES_PER_PIECE_SAMPLE : ENTRIES_PER_SAMPLE);
+        int count = Math.min(Math.min(wanted, MAX_SAMPLES), blocks());
+        // Shards of like data would all sample the same quantiles, unless each starts at a phase of its own.
+        double phase = Integer.toUnsignedLong(checksum) / 0x1p32;
+        List<Cut> samples = new ArrayList<>(count);
+        long passed = 0;
+        for (int block = 0; block < blocks(); block++) {
+            passed += entries[block];
+            while (samples.size() < count && (samples.size() + phase) * total / count < passed) {
+                samples.add(floor(block).shortenedDown());
+            }
+        }
+        return samples;
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.store.ObjectStore;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Sorts any number of rows into shards. What overflows its buffer goes through the store and is merged. */
+final class ExternalSort {
+    /** The keys of one file, in row order. */
+    record FileKeys(String location, int rows, Consumer<Consumer<KeyBatch>> read) {}
+
+    private record Sorted(List<Shard> shards, boolean inOrder) {}
+
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final RunLimits limits;
+
+    ExternalSort(ObjectStore store, Scheduler scheduler, RunLimits limits) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.limits = limits;
+    }
+
+    List<Shard> sort(Layout layout, List<FileKeys> files, boolean piece, Supplier<String> newLocation) {
+        long rows = files.stream().mapToLong(FileKeys::rows).sum();
+        if (rows > Run.MAX_ROWS) {
+            throw new IllegalArgumentException("Cannot index " + rows + " rows in one run");
+        }
+        Sorted sorted = sortInParts(layout, files, (int) rows, piece, newLocation);
+        if (piece || sorted.inOrder()) {
+            return sorted.shards();
+        }
+        Run parts = new Run(new long[] {0}, new int[] {(int) rows}, sorted.shards());
+        List<Shard> merged = new RunMerger(store, scheduler, new ReadCache(scheduler, 0), limits)
+                .merge(layout, MergePlan.ranges(List.of(parts), List.of()).get(0), newLocation);
+        store.delete(
+                parts.shards().stream().map(shard -> shard.slice().location()).toList());
+        return merged;
+    }
+
+    private Sorted sortInParts(
+            Layout layout, List<FileKeys> files, int rows, boolean piece, Supplier<String> newLocation) {
+        try (ShardWriter shards = new ShardWriter(store, newLocation, layout, limits, piece)) {
+            PieceWriter writer =
+                    new PieceWriter(shards, EntrySorter.of(layout, shards, limits, piece), limits.sortBytes(), rows);
+            for (FileKeys file : files) {
+                int before = writer.rows();
+                file.read().accept(writer::add);
+                if (writer.rows() - before != file.rows()) {
+                    throw new DamagedObjectException(
+                            file.location(), "it has " + (writer.rows() - before) + " rows, not " + file.rows());
+                }
+            }
+            boolean inOrder = writer.finish();
+            return new Sorted(shards.shards(), inOrder);
+        }
+    }
+}

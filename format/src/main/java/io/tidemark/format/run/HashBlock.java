@@ -1,0 +1,76 @@
+package io.tidemark.format.run;
+
+import io.tidemark.format.key.KeyHash;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link HashEncoder} writes. */
+final class HashBlock extends Block {
+    private static final long HASH_MASK = (1L << KeyHash.BITS) - 1;
+
+    long[] hashes = {};
+
+    private long[] numbers = {};
+
+    @Override
+    void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
+        long lowest = HashCuts.hash(from);
+        long highest = to == null ? HASH_MASK : HashCuts.hash(to);
+        size = 0;
+        int at = start;
+        for (int left = entries; left > 0 && firstHash(bytes, at) <= highest; left -= Bits.GROUP) {
+            int count = Math.min(left, Bits.GROUP);
+            int next = Bits.skipGroup(bytes, Bits.skipGroup(bytes, at + HashCuts.BYTES, count), count);
+            if (left == count || firstHash(bytes, next) >= lowest) {
+                decodeGroup(bytes, at, count);
+            }
+            at = next;
+        }
+    }
+
+    private static long firstHash(byte[] bytes, int group) {
+        return Bits.getLong(bytes, group) & HASH_MASK;
+    }
+
+    private void decodeGroup(byte[] bytes, int start, int count) {
+        if (hashes.length < size + count) {
+            hashes = Arrays.copyOf(hashes, 2 * size + count);
+            ordinals = Arrays.copyOf(ordinals, hashes.length);
+        }
+        if (numbers.length < count) {
+            numbers = new long[count];
+        }
+        int ordinalsStart = Bits.readStream(bytes, start + HashCuts.BYTES, hashes, size, size + count);
+        Bits.readStream(bytes, ordinalsStart, numbers, 0, count);
+        long hash = firstHash(bytes, start);
+        for (int i = 0; i < count; i++) {
+            hash += hashes[size + i];
+            hashes[size + i] = hash;
+            ordinals[size + i] = (int) numbers[i];
+        }
+        size += count;
+    }
+
+    @Override
+    int rank(Cut cut) {
+        long hash = HashCuts.hash(cut);
+        return Search.first(0, size, i -> hashes[i] > hash || (hashes[i] == hash && ordinals[i] >= cut.ordinal()));
+    }
+
+    @Override
+    long keyHash(int entry) {
+        return hashes[entry];
+    }
+
+    @Override
+    void removeDropped() {
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            int ordinal = ordinals[i];
+            hashes[kept] = hashes[i];
+            ordinals[kept] = ordinal;
+            kept += ~ordinal >>> 31;
+        }
+        size = kept;
+    }
+}

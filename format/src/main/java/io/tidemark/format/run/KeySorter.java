@@ -1,0 +1,146 @@
+package io.tidemark.format.run;
+
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.sort.KeySort;
+import java.util.Arrays;
+
+/** Sorts entries of the sorted layout. In a merge it sorts each input's keys once, and their ordinals follow them. */
+final class KeySorter implements EntrySorter {
+    private static final int BATCH = 512;
+
+    private final SortedEncoder encoder;
+    private final KeySort sort = new KeySort();
+    private byte[] keyBytes = new byte[KeySort.PADDING];
+    private int[] keyOffsets = {0};
+    private int keys;
+
+    // Rows: key i has the one ordinal firstRowOrdinal + i.
+    private int firstRowOrdinal;
+
+    // Blocks: key i has ordinals[firstEntries[i], firstEntries[i + 1]).
+    private int[] firstEntries = {0};
+    private int[] ordinals = {};
+    private int entries;
+
+    KeySorter(SortedEncoder encoder) {
+        this.encoder = encoder;
+    }
+
+    @Override
+    public long memoryFor(KeyBatch rows, int from, int to) {
+        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * (to - from) + rows.offsets()[to] - rows.offsets()[from];
+    }
+
+    @Override
+    public void reserve(int count, KeyBatch like) {
+        long bytes = (long) (like.offsets()[like.count()] - like.offsets()[0]) * count / like.count();
+        makeRoom(count, Math.toIntExact(bytes + bytes / 16));
+    }
+
+    @Override
+    public void add(KeyBatch rows, int from, int to, int firstOrdinal) {
+        firstRowOrdinal = firstOrdinal - keys;
+        addKeys(rows.bytes(), rows.offsets(), from, to);
+    }
+
+    @Override
+    public void add(Block block, int from, int to) {
+        SortedBlock sorted = (SortedBlock) block;
+        int firstKey = sorted.keyOf(from);
+        int endKey = sorted.keyOf(to - 1) + 1;
+        int slot = keys;
+        addKeys(sorted.keyBytes, sorted.keyOffsets, firstKey, endKey);
+        if (firstEntries.length < keyOffsets.length) {
+            firstEntries = Arrays.copyOf(firstEntries, keyOffsets.length);
+        }
+        if (ordinals.length < entries + to - from) {
+            ordinals = Arrays.copyOf(ordinals, 2 * entries + to - from);
+        }
+        for (int key = firstKey + 1; key < endKey; key++) {
+            firstEntries[++slot] = sorted.firstEntries[key] - from + entries;
+        }
+        System.arraycopy(sorted.ordinals, from, ordinals, entries, to - from);
+        entries += to - from;
+        firstEntries[keys] = entries;
+    }
+
+    private void addKeys(byte[] bytes, int[] offsets, int from, int to) {
+        makeRoom(to - from, offsets[to] - offsets[from]);
+        int shift = keyOffsets[keys] - offsets[from];
+        System.arraycopy(bytes, offsets[from], keyBytes, keyOffsets[keys], offsets[to] - offsets[from]);
+        for (int i = 1; i <= to - from; i++) {
+            keyOffsets[keys + i] = offsets[from + i] + shift;
+        }
+        keys += to - from;
+    }
+
+    private void makeRoom(int count, int bytes) {
+        if (keyOffsets.length <= keys + count) {
+            keyOffsets = Arrays.copyOf(keyOffsets, keys + Math.max(count, keys / 2) + 1);
+        }
+        int used = keyOffsets[keys];
+        if (keyBytes.length - used - KeySort.PADDING < bytes) {
+            keyBytes = Arrays.copyOf(keyBytes, Math.addExact(used, Math.max(bytes, used / 2) + KeySort.PADDING));
+        }
+    }
+
+    @Override
+    public void drain() {
+        sort.sort(keyBytes, keyOffsets, keys);
+        if (entries == 0) {
+            drainRows();
+        } else {
+            drainBlocks();
+        }
+        keys = 0;
+        entries = 0;
+    }
+
+    /** Keys are fetched a batch at a time, in loops with no branch, so that their cache misses overlap. */
+    private void drainRows() {
+        int capacity = Math.min(keys, BATCH) + 1;
+        int[] rowOrdinals = new int[capacity];
+        int[] groupStarts = new int[capacity];
+        int[] keyStarts = new int[capacity];
+        int[] keyEnds = new int[capacity];
+        byte[] touched = new byte[capacity];
+        for (int first = 0; first < keys; first += BATCH) {
+            int count = Math.min(BATCH, keys - first);
+            rowOrdinals[0] = firstRowOrdinal + sort.index(first);
+            int groups = 1;
+            for (int i = 1; i < count; i++) {
+                rowOrdinals[i] = firstRowOrdinal + sort.index(first + i);
+                groupStarts[groups] = i;
+                groups += sort.startsGroup(first + i);
+            }
+            groupStarts[groups] = count;
+            for (int group = 0; group < groups; group++) {
+                int key = rowOrdinals[groupStarts[group]] - firstRowOrdinal;
+                keyStarts[group] = keyOffsets[key];
+                keyEnds[group] = keyOffsets[key + 1];
+            }
+            for (int group = 0; group < groups; group++) {
+                touched[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group]]);
+            }
+            for (int group = 0; group < groups; group++) {
+                encoder.key(keyBytes, keyStarts[group], keyEnds[group]);
+                encoder.add(rowOrdinals, groupStarts[group], groupStarts[group + 1]);
+            }
+        }
+    }
+
+    private void drainBlocks() {
+        for (int rank = 0; rank < keys; rank++) {
+            int key = sort.index(rank);
+            if (sort.startsGroup(rank) == 1) {
+                encoder.key(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
+            }
+            encoder.add(ordinals, firstEntries[key], firstEntries[key + 1]);
+        }
+    }
+
+    @Override
+    public void closeBlock() {
+        encoder.close();
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Walks one shard's part of a range merge, in merged ordinals. It holds one decoded block and two chunks of bytes. */
+final class MergeCursor {
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final ShardReader shard;
+    private final Renumbering renumbering;
+    private final Cut from;
+    private final int chunkBytes;
+    private final int endBlock;
+    private final Block block;
+
+    private int nextBlock;
+    private int nextEntry;
+    private ShardReader.@Nullable Chunk chunk;
+    private @Nullable CompletableFuture<ShardReader.Chunk> chunkAhead;
+
+    /** Reads the first chunk, so that cursors can be opened in parallel. */
+    MergeCursor(
+            ObjectStore store,
+            Scheduler scheduler,
+            ShardReader shard,
+            Renumbering renumbering,
+            RangeMerge range,
+            int chunkBytes) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.shard = shard;
+        this.renumbering = renumbering;
+        this.from = range.from();
+        this.chunkBytes = chunkBytes;
+        this.block = Block.of(shard.directory().layout());
+        this.nextBlock = Math.max(0, firstBlockWithFloor(from, 1) - 1);
+        this.endBlock = range.to() == null ? shard.directory().blocks() : firstBlockWithFloor(range.to(), 0);
+        if (nextBlock < endBlock) {
+            chunk = read(nextBlock);
+        }
+    }
+
+    /** The first block whose floor is at or above the cut (0), or above it (1). */
+    private int firstBlockWithFloor(Cut cut, int leastComparison) {
+        return Search.first(0, shard.directory().blocks(), i -> floor(i).compareTo(cut) >= leastComparison);
+    }
+
+    int nextBlock() {
+        return nextBlock;
+    }
+
+    int endBlock() {
+        return endBlock;
+    }
+
+    Cut floor(int blockIndex) {
+        return renumbering.toMerged(shard.directory().floor(blockIndex));
+    }
+
+    /** Hands over all remaining entries below the bound. */
+    void moveBelow(@Nullable Cut bound, EntrySorter sorter) {
+        while (true) {
+            int end = bound == null ? block.size : block.rank(bound);
+            if (end > nextEntry) {
+                sorter.add(block, nextEntry, end);
+                nextEntry = end;
+            }
+            if (nextEntry < block.size
+                    || nextBlock >= endBlock
+                    || (bound != null && floor(nextBlock).compareTo(bound) >= 0)) {
+                return;
+            }
+            decodeNextBlock();
+        }
+    }
+
+    private void decodeNextBlock() {
+        ShardReader.Chunk current = Objects.requireNonNull(chunk);
+        if (nextBlock == current.to()) {
+            current = scheduler.await(Objects.requireNonNull(chunkAhead));
+            chunk = current;
+            chunkAhead = null;
+        }
+        int ahead = current.to();
+        if (chunkAhead == null && ahead < endBlock) {
+            chunkAhead = scheduler.fork(() -> read(ahead));
+        }
+        shard.decode(current, nextBlock++, block, Cut.START, null);
+        renumbering.apply(block, shard);
+        nextEntry = block.rank(from);
+    }
+
+    private ShardReader.Chunk read(int firstBlock) {
+        return shard.read(store, firstBlock, shard.chunkEnd(firstBlock, endBlock, chunkBytes));
+    }
+}

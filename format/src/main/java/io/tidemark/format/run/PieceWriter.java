@@ -1,0 +1,59 @@
+package io.tidemark.format.run;
+
+import io.tidemark.format.key.KeyBatch;
+
+/** Takes the keys of consecutive rows and writes a sorted shard whenever its buffer is full, so shards may overlap. */
+final class PieceWriter {
+    private final ShardWriter shards;
+    private final EntrySorter sorter;
+    private final long sortBytes;
+    private final int totalRows;
+    private int rows;
+    private long bufferedBytes;
+    private int spills;
+
+    PieceWriter(ShardWriter shards, EntrySorter sorter, long sortBytes, int totalRows) {
+        this.shards = shards;
+        this.sorter = sorter;
+        this.sortBytes = sortBytes;
+        this.totalRows = totalRows;
+    }
+
+    void add(KeyBatch keys) {
+        for (int next = 0; next < keys.count(); ) {
+            int from = next;
+            if (bufferedBytes == 0) {
+                long likelyToFit = sortBytes * keys.count() / sorter.memoryFor(keys, 0, keys.count());
+                sorter.reserve((int) Math.min(totalRows - rows, likelyToFit), keys);
+            }
+            next = Search.first(
+                    from, keys.count(), row -> bufferedBytes + sorter.memoryFor(keys, from, row + 1) > sortBytes);
+            if (next == from && bufferedBytes > 0) {
+                spill();
+                continue;
+            }
+            next = Math.max(next, from + 1);
+            sorter.add(keys, from, next, rows);
+            bufferedBytes += sorter.memoryFor(keys, from, next);
+            rows += next - from;
+        }
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    /** Writes the rest, and returns whether all the shards are in entry order. */
+    boolean finish() {
+        spill();
+        return spills == 1;
+    }
+
+    private void spill() {
+        sorter.drain();
+        sorter.closeBlock();
+        shards.endShard();
+        bufferedBytes = 0;
+        spills++;
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.format.run;
+
+import java.util.stream.IntStream;
+
+/**
+ * Maps the ordinals of one input of a merge to those of the merged run. The mapping keeps their order.
+ *
+ * @param base the merged ordinal of the input's first kept row
+ * @param starts the first ordinal of each stretch of rows, which are kept and dropped by turns, and then the row count;
+ *     the first stretch is kept, and may be empty
+ * @param droppedBefore for each stretch, how many rows before it are dropped
+ */
+public record Renumbering(int base, int[] starts, int[] droppedBefore) {
+    static Renumbering of(Run run, int base) {
+        IntStream.Builder starts = IntStream.builder().add(0);
+        IntStream.Builder droppedBefore = IntStream.builder().add(0);
+        boolean dropping = false;
+        int ordinal = 0;
+        int dropped = 0;
+        for (int file = 0; file < run.fileIds().length; file++) {
+            if (dropping != (run.fileIds()[file] == Run.DROPPED)) {
+                dropping = !dropping;
+                starts.add(ordinal);
+                droppedBefore.add(dropped);
+            }
+            ordinal += run.fileRows()[file];
+            dropped += dropping ? run.fileRows()[file] : 0;
+        }
+        return new Renumbering(
+                base,
+                starts.add(ordinal).build().toArray(),
+                droppedBefore.build().toArray());
+    }
+
+    /** The place of an input's cut in the merged order; a dropped row stands for the next kept one. */
+    Cut toMerged(Cut cut) {
+        int ordinal = Math.max(0, Math.min(cut.ordinal(), rows()));
+        int stretch = stretchOf(ordinal);
+        return new Cut(cut.key(), base + (kept(stretch) ? ordinal : starts[stretch]) - droppedBefore[stretch]);
+    }
+
+    /** Renumbers a block's entries and removes the dropped ones. */
+    void apply(Block block, ShardReader shard) {
+        int[] ordinals = block.ordinals;
+        int rows = rows();
+        for (int i = 0; i < block.size; i++) {
+            if (Integer.compareUnsigned(ordinals[i], rows) >= 0) {
+                throw shard.noSuchRow(ordinals[i]);
+            }
+        }
+        if (droppedBefore.length == 1) {
+            for (int i = 0; i < block.size; i++) {
+                ordinals[i] += base;
+            }
+            return;
+        }
+        for (int i = 0; i < block.size; i++) {
+            int stretch = stretchOf(ordinals[i]);
+            ordinals[i] = kept(stretch) ? base + ordinals[i] - droppedBefore[stretch] : -1;
+        }
+        block.removeDropped();
+    }
+
+    private int rows() {
+        return starts[starts.length - 1];
+    }
+
+    private int stretchOf(int ordinal) {
+        return Search.lastAtMost(starts, droppedBefore.length, ordinal);
+    }
+
+    private static boolean kept(int stretch) {
+        return stretch % 2 == 0;
+    }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.format.run;
+
+/**
+ * The sizes that bound memory. Tests shrink them, to reach every boundary with few rows.
+ *
+ * @param sortBytes for rows that wait to be sorted; more rows than fit are sorted in parts
+ * @param mergeReadBytes for one round of reads from all of a merge's inputs; the next round is read ahead
+ * @param blockEntries of the sorted layout; a hash block holds half as many
+ * @param wholeShardBytes up to this size a shard is read and cached in one piece
+ */
+record RunLimits(long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes) {
+    static final RunLimits DEFAULT = new RunLimits(400L << 20, 96 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10);
+}

@@ -1,0 +1,232 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds entries in runs. Entries of dropped files are left out, and consumers are called on the caller's thread. */
+public final class RunReader {
+    /** Takes the address of a row. */
+    public interface HitConsumer {
+        void accept(long fileId, int position);
+    }
+
+    /** Takes an entry, with its key as a {@link KeyHash} in both layouts. */
+    public interface EntryConsumer {
+        void accept(long keyHash, long fileId, int position);
+    }
+
+    private interface Visitor {
+        void visit(Block block, int entry, long fileId, int position);
+    }
+
+    /** Neighbouring blocks that one request reads. */
+    private record Stretch(ShardReader shard, int from, int to) {}
+
+    private record ChunkKey(Slice shard, int checksum, int from, int to) {}
+
+    private record FileStartsKey(ShardAddress firstShard, int files) {}
+
+    private static final int PARALLEL_READS = 16;
+    private static final int MAX_READ_BYTES = 1 << 20;
+    // Longer reads are scans, which would push the blocks of point lookups out of the cache.
+    private static final int MAX_CACHED_READ_BYTES = 128 << 10;
+    private static final int CACHE_STARTS_FROM_FILES = 1024;
+
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final ReadCache cache;
+    private final RunLimits limits;
+
+    public RunReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this(store, scheduler, cache, RunLimits.DEFAULT);
+    }
+
+    RunReader(ObjectStore store, Scheduler scheduler, ReadCache cache, RunLimits limits) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cache = cache;
+        this.limits = limits;
+    }
+
+    /**
+     * Gives each entry in any of the ranges once, in entry order, and returns the number of blocks looked at. The hash
+     * layout takes only {@link KeyRange#exactly}, and its hits are candidates.
+     */
+    public int find(Layout layout, Run run, List<KeyRange> ranges, HitConsumer hits) {
+        return visit(
+                layout,
+                run,
+                Span.of(layout, ranges),
+                (block, entry, fileId, position) -> hits.accept(fileId, position));
+    }
+
+    /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */
+    public int scan(Layout layout, Run run, EntryConsumer entries) {
+        return visit(
+                layout,
+                run,
+                List.of(Span.ALL),
+                (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
+    }
+
+    private int visit(Layout layout, Run run, List<Span> spans, Visitor visitor) {
+        List<Shard> shards = new ArrayList<>();
+        for (Shard shard : run.shards()) {
+            int span = firstEndingAfter(spans, shard.first());
+            if (span < spans.size() && spans.get(span).from().compareTo(shard.last()) <= 0 && shard.entries() > 0) {
+                shards.add(shard);
+            }
+        }
+        Walk walk = new Walk(layout, run, spans, visitor);
+        for (List<Shard> someShards : batches(shards)) {
+            List<Stretch> stretches = new ArrayList<>();
+            scheduler
+                    .map(
+                            someShards,
+                            PARALLEL_READS,
+                            shard -> ShardReader.open(store, cache, limits, layout, shard.address()))
+                    .forEach(shard -> plan(shard, spans, stretches));
+            for (List<Stretch> some : batches(stretches)) {
+                int parallelism =
+                        some.stream().allMatch(stretch -> stretch.shard().inMemory()) ? 1 : PARALLEL_READS;
+                List<ShardReader.Chunk> chunks = scheduler.map(some, parallelism, this::read);
+                for (int i = 0; i < some.size(); i++) {
+                    walk.through(some.get(i), chunks.get(i));
+                }
+            }
+        }
+        return walk.blocks;
+    }
+
+    private static <T> List<List<T>> batches(List<T> items) {
+        List<List<T>> batches = new ArrayList<>();
+        for (int from = 0; from < items.size(); from += PARALLEL_READS) {
+            batches.add(items.subList(from, Math.min(items.size(), from + PARALLEL_READS)));
+        }
+        return batches;
+    }
+
+    private static int firstEndingAfter(List<Span> spans, Cut cut) {
+        return Search.first(0, spans.size(), span -> spans.get(span).endsAfter(cut));
+    }
+
+    private static void plan(ShardReader shard, List<Span> spans, List<Stretch> stretches) {
+        Directory directory = shard.directory();
+        Cut last = directory.floor(directory.blocks());
+        int from = 0;
+        int to = 0;
+        for (Span span : spans.subList(firstEndingAfter(spans, directory.floor(0)), spans.size())) {
+            if (span.from().compareTo(last) > 0) {
+                break;
+            }
+            int first = directory.firstBlockFrom(span.from());
+            if (first > to) {
+                split(shard, from, to, stretches);
+                from = first;
+            }
+            to = directory.endBlockBefore(span.to());
+        }
+        split(shard, from, to, stretches);
+    }
+
+    private static void split(ShardReader shard, int from, int to, List<Stretch> stretches) {
+        for (int next = from; next < to; ) {
+            int end = shard.chunkEnd(next, to, MAX_READ_BYTES);
+            stretches.add(new Stretch(shard, next, end));
+            next = end;
+        }
+    }
+
+    private ShardReader.Chunk read(Stretch stretch) {
+        ShardReader shard = stretch.shard();
+        Directory directory = shard.directory();
+        Supplier<ShardReader.Chunk> read = () -> shard.read(store, stretch.from(), stretch.to());
+        if (shard.inMemory()
+                || directory.start(stretch.to()) - directory.start(stretch.from()) > MAX_CACHED_READ_BYTES) {
+            return read.get();
+        }
+        ChunkKey key = new ChunkKey(shard.slice(), directory.checksum(), stretch.from(), stretch.to());
+        return cache.get(key, read, chunk -> chunk.bytes().length);
+    }
+
+    /** Turns blocks into row addresses. */
+    private final class Walk {
+        private final Run run;
+        private final List<Span> spans;
+        private final Visitor visitor;
+        private final Block block;
+        private int @Nullable [] fileStarts;
+        private int blocks;
+
+        Walk(Layout layout, Run run, List<Span> spans, Visitor visitor) {
+            this.run = run;
+            this.spans = spans;
+            this.visitor = visitor;
+            this.block = Block.of(layout);
+        }
+
+        void through(Stretch stretch, ShardReader.Chunk chunk) {
+            ShardReader shard = stretch.shard();
+            for (int index = stretch.from(); index < stretch.to(); index++) {
+                Cut ceiling = shard.directory().floor(index + 1);
+                int first = firstEndingAfter(spans, shard.directory().floor(index));
+                int end = Search.first(
+                        first, spans.size(), span -> spans.get(span).from().compareTo(ceiling) > 0);
+                if (first < end) {
+                    blocks++;
+                    shard.decode(
+                            chunk,
+                            index,
+                            block,
+                            spans.get(first).from(),
+                            spans.get(end - 1).to());
+                    spans.subList(first, end).forEach(span -> report(span, shard));
+                }
+            }
+        }
+
+        private void report(Span span, ShardReader shard) {
+            int end = span.to() == null ? block.size : block.rank(span.to());
+            for (int entry = block.rank(span.from()); entry < end; entry++) {
+                int[] starts = fileStarts();
+                int ordinal = block.ordinals[entry];
+                if (ordinal < 0 || ordinal >= starts[starts.length - 1]) {
+                    throw shard.noSuchRow(ordinal);
+                }
+                int file = Search.lastAtMost(starts, starts.length - 1, ordinal);
+                if (run.fileIds()[file] != Run.DROPPED) {
+                    visitor.visit(block, entry, run.fileIds()[file], ordinal - starts[file]);
+                }
+            }
+        }
+
+        private int[] fileStarts() {
+            if (fileStarts == null) {
+                int files = run.fileRows().length;
+                fileStarts = files < CACHE_STARTS_FROM_FILES
+                        ? sumRows()
+                        : cache.get(
+                                new FileStartsKey(run.shards().get(0).address(), files),
+                                this::sumRows,
+                                starts -> (long) Integer.BYTES * starts.length);
+            }
+            return fileStarts;
+        }
+
+        private int[] sumRows() {
+            int[] starts = new int[run.fileRows().length + 1];
+            for (int file = 0; file < run.fileRows().length; file++) {
+                starts[file + 1] = starts[file] + run.fileRows()[file];
+            }
+            return starts;
+        }
+    }
+}

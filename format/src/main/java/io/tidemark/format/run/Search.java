@@ -1,0 +1,32 @@
+package io.tidemark.format.run;
+
+import java.util.function.IntPredicate;
+
+/** Binary search over anything that has indexes. */
+final class Search {
+    private Search() {}
+
+    /** The first index that passes a test which all later ones pass too, or {@code to}. */
+    static int first(int from, int to, IntPredicate test) {
+        int low = from;
+        int high = to;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (test.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** The last of the first {@code count} ascending values that is at most {@code value}; the first one must be. */
+    static int lastAtMost(int[] values, int count, int value) {
+        int low = 0;
+        for (int left = count; left > 1; left -= left / 2) {
+            low += (left / 2) & ~((value - values[low + left / 2]) >> 31);
+        }
+        return low;
+    }
+}

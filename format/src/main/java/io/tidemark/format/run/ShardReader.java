@@ -1,0 +1,129 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.core.ReadCache;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and checks the blocks of one shard. It holds the directory, and all the bytes of a small shard. */
+public final class ShardReader {
+    /** Checked blocks, {@code from} up to {@code to}; shard offset {@code x} is at {@code bytes[x - offset]}. */
+    record Chunk(byte[] bytes, int offset, int from, int to) {}
+
+    private final Slice slice;
+    private final Directory directory;
+    private final @Nullable Chunk whole;
+
+    private ShardReader(Slice slice, Directory directory, byte @Nullable [] allBytes) {
+        this.slice = slice;
+        this.directory = directory;
+        this.whole = allBytes == null ? null : checked(new Chunk(allBytes, 0, 0, directory.blocks()));
+    }
+
+    /** Checks a shard's bytes, which are those of {@code slice}, and describes it from them alone. */
+    public static Shard describe(byte[] bytes, Slice slice) {
+        return ofBytes(bytes, slice).directory.describe(slice.location(), slice.offset());
+    }
+
+    /** As {@link #describe(byte[], Slice)}, and checks that it can stand for a file of that many rows in that layout. */
+    public static Shard describe(byte[] bytes, Slice slice, Layout layout, int rows) {
+        Directory directory = ofBytes(bytes, slice).directory;
+        Shard shard = directory.describe(slice.location(), slice.offset());
+        if (directory.layout() != layout || shard.entries() != rows) {
+            throw new DamagedObjectException(
+                    slice.location(),
+                    "it has " + shard.entries() + " " + directory.layout() + " entries, not " + rows + " " + layout);
+        }
+        return shard;
+    }
+
+    static ShardReader open(ObjectStore store, ReadCache cache, RunLimits limits, Layout layout, ShardAddress address) {
+        ShardReader reader = cache.get(address, () -> load(store, limits, address), ShardReader::memoryBytes);
+        if (reader.directory.layout() != layout) {
+            throw new DamagedObjectException(address.slice().location(), "it does not have the layout " + layout);
+        }
+        return reader;
+    }
+
+    private static ShardReader load(ObjectStore store, RunLimits limits, ShardAddress address) {
+        Slice slice = address.slice();
+        ShardReader reader;
+        if (slice.length() <= limits.wholeShardBytes()) {
+            reader = ofBytes(store.read(slice), slice);
+        } else {
+            byte[] sealed =
+                    store.read(slice.slice(slice.length() - address.directoryLength(), address.directoryLength()));
+            reader = new ShardReader(slice, Directory.parse(sealed, slice.length(), slice.location()), null);
+        }
+        if (reader.directory.checksum() != address.checksum()) {
+            throw new DamagedObjectException(slice.location(), "it holds another shard than the one that was recorded");
+        }
+        return reader;
+    }
+
+    private static ShardReader ofBytes(byte[] bytes, Slice slice) {
+        int length = bytes.length < Long.BYTES ? -1 : (int) Bits.getLong(bytes, bytes.length - Long.BYTES);
+        if (length < 0 || length > bytes.length) {
+            throw new DamagedObjectException(slice.location(), "it does not end with a run directory");
+        }
+        byte[] sealed = Arrays.copyOfRange(bytes, bytes.length - length, bytes.length);
+        return new ShardReader(slice, Directory.parse(sealed, slice.length(), slice.location()), bytes);
+    }
+
+    private long memoryBytes() {
+        return directory.length() + (whole == null ? 0 : slice.length());
+    }
+
+    Slice slice() {
+        return slice;
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    boolean inMemory() {
+        return whole != null;
+    }
+
+    /** The end of the longest stretch of blocks from {@code from} that fits, which is at least one block. */
+    int chunkEnd(int from, int to, int maxBytes) {
+        return Search.first(from + 1, to, end -> directory.start(end + 1) - directory.start(from) > maxBytes);
+    }
+
+    Chunk read(ObjectStore store, int from, int to) {
+        if (whole != null) {
+            return whole;
+        }
+        int offset = directory.start(from);
+        return checked(new Chunk(store.read(slice.slice(offset, directory.start(to) - offset)), offset, from, to));
+    }
+
+    private Chunk checked(Chunk chunk) {
+        for (int block = chunk.from(); block < chunk.to(); block++) {
+            int start = directory.start(block);
+            int found = Envelope.checksum(chunk.bytes(), start - chunk.offset(), directory.start(block + 1) - start);
+            if (found != directory.blockChecksum(block)) {
+                throw new DamagedObjectException(
+                        slice.location(), "the checksum of block " + block + " does not match");
+            }
+        }
+        return chunk;
+    }
+
+    /** Decodes at least the block's entries from one cut to the other. */
+    void decode(Chunk chunk, int block, Block target, Cut from, @Nullable Cut to) {
+        try {
+            target.decode(chunk.bytes(), directory.start(block) - chunk.offset(), directory.entries(block), from, to);
+        } catch (RuntimeException e) {
+            throw new DamagedObjectException(slice.location(), "block " + block + " is malformed", e);
+        }
+    }
+
+    DamagedObjectException noSuchRow(int ordinal) {
+        return new DamagedObjectException(slice.location(), "it names row " + ordinal + ", which its run lacks");
+    }
+}

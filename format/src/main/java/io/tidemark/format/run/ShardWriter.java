@@ -1,0 +1,73 @@
+package io.tidemark.format.run;
+
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Upload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Streams blocks to the store, one object for each shard. Closing discards a shard that was not ended. */
+final class ShardWriter implements BlockSink, AutoCloseable {
+    private static final int MAX_BLOCK_BYTES = 512 << 20;
+    private static final int MAX_FLOOR_BYTES = 1 << 20;
+
+    private record Open(String location, Upload upload, DirectoryBuilder directory) {}
+
+    private final ObjectStore store;
+    private final Supplier<String> newLocation;
+    private final Layout layout;
+    private final RunLimits limits;
+    private final List<Shard> shards = new ArrayList<>();
+    private final boolean piece;
+    private @Nullable Open open;
+
+    ShardWriter(ObjectStore store, Supplier<String> newLocation, Layout layout, RunLimits limits, boolean piece) {
+        this.store = store;
+        this.newLocation = newLocation;
+        this.layout = layout;
+        this.limits = limits;
+        this.piece = piece;
+    }
+
+    @Override
+    public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
+        if (open == null) {
+            String location = newLocation.get();
+            open = new Open(location, store.upload(location), new DirectoryBuilder(layout, piece));
+        }
+        DirectoryBuilder directory = open.directory();
+        open.upload().write(bytes, 0, length);
+        directory.add(bytes, length, entries, floor, last);
+        if (directory.blocks() >= limits.shardBlocks()
+                || directory.blockBytes() >= MAX_BLOCK_BYTES
+                || directory.floorBytes() >= MAX_FLOOR_BYTES) {
+            endShard();
+        }
+    }
+
+    void endShard() {
+        Open ending = open;
+        if (ending == null) {
+            return;
+        }
+        byte[] sealed = ending.directory().seal();
+        ending.upload().write(sealed, 0, sealed.length);
+        ending.upload().finish();
+        close();
+        long length = (long) ending.directory().blockBytes() + sealed.length;
+        shards.add(Directory.parse(sealed, length, ending.location()).describe(ending.location(), 0));
+    }
+
+    List<Shard> shards() {
+        return List.copyOf(shards);
+    }
+
+    @Override
+    public void close() {
+        if (open != null) {
+            open.upload().close();
+            open = null;
+        }
+    }
+}

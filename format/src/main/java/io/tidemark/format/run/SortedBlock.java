@@ -1,0 +1,156 @@
+package io.tidemark.format.run;
+
+import com.github.luben.zstd.Zstd;
+import io.tidemark.format.key.KeyHash;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link SortedEncoder} writes. Key {@code k} has entries {@code firstEntries[k]} up to the next key's. */
+final class SortedBlock extends Block {
+    byte[] keyBytes = {};
+    int[] keyOffsets = {0};
+    int[] firstEntries = {0};
+    int keys;
+
+    private long[] sharedLengths = {};
+    private long[] suffixLengths = {};
+    private long[] entriesLessOne = {};
+    private long[] gaps = {};
+
+    @Override
+    void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
+        keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0xFFFF, entries + 1);
+        size = entries;
+        reserve();
+        int at = Bits.readStream(bytes, start + Short.BYTES, sharedLengths, 0, keys);
+        at = Bits.readStream(bytes, at, suffixLengths, 0, keys);
+        at = Bits.readStream(bytes, at, entriesLessOne, 0, keys);
+        at = Bits.readStream(bytes, at, gaps, 0, size);
+        decodeOrdinals();
+        decodeKeys(bytes, at);
+    }
+
+    private void reserve() {
+        if (sharedLengths.length < keys) {
+            int capacity = Math.max(keys, Math.min(MAX_ENTRIES, 2 * sharedLengths.length));
+            sharedLengths = new long[capacity];
+            suffixLengths = new long[capacity];
+            entriesLessOne = new long[capacity];
+            keyOffsets = new int[capacity + 1];
+            firstEntries = new int[capacity + 1];
+        }
+        if (gaps.length < size) {
+            gaps = new long[size];
+            ordinals = new int[size];
+        }
+    }
+
+    private void decodeOrdinals() {
+        // One pass with no branch on where keys end: each key's first entry is marked, and resets the sum.
+        Arrays.fill(ordinals, 0, size, -1);
+        int entry = 0;
+        for (int key = 0; key < keys; key++) {
+            firstEntries[key] = entry;
+            ordinals[entry] = 0;
+            entry += 1 + (int) Objects.checkIndex(entriesLessOne[key], size);
+        }
+        if (entry != size) {
+            throw new IllegalArgumentException("its keys have " + entry + " entries, not " + size);
+        }
+        firstEntries[keys] = size;
+        int ordinal = 0;
+        for (int i = 0; i < size; i++) {
+            ordinal = (ordinal & ordinals[i]) + (int) gaps[i];
+            ordinals[i] = ordinal;
+        }
+    }
+
+    private void decodeKeys(byte[] bytes, int start) {
+        long total = 0;
+        long suffixBytes = 0;
+        for (int key = 0; key < keys; key++) {
+            total += sharedLengths[key] + suffixLengths[key];
+            suffixBytes += suffixLengths[key];
+        }
+        if (total > (keys > 1 ? SortedEncoder.MAX_KEY_BYTES_PER_BLOCK : suffixBytes)) {
+            throw new IllegalArgumentException("its keys take " + total + " bytes");
+        }
+        int zstdLength = (int) Bits.getLong(bytes, start);
+        int at = start + Integer.BYTES;
+        Objects.checkFromIndexSize(at, zstdLength == 0 ? suffixBytes : zstdLength, bytes.length);
+        byte[] suffixes = bytes;
+        if (zstdLength != 0) {
+            suffixes = decompress(Arrays.copyOfRange(bytes, at, at + zstdLength), suffixBytes);
+            at = 0;
+        }
+        if (keyBytes.length < total) {
+            keyBytes = new byte[(int) (total + total / 4)];
+        }
+        int previous = 0;
+        int end = 0;
+        for (int key = 0; key < keys; key++) {
+            int shared = (int) sharedLengths[key];
+            int suffix = (int) suffixLengths[key];
+            System.arraycopy(keyBytes, previous, keyBytes, end, shared);
+            System.arraycopy(suffixes, at, keyBytes, end + shared, suffix);
+            at += suffix;
+            previous = end;
+            end += shared + suffix;
+            keyOffsets[key + 1] = end;
+        }
+    }
+
+    private static byte[] decompress(byte[] frame, long length) {
+        if (Zstd.getFrameContentSize(frame) != length) {
+            throw new IllegalArgumentException("its compressed keys have the wrong length");
+        }
+        return Zstd.decompress(frame, Math.toIntExact(length));
+    }
+
+    @Override
+    int rank(Cut cut) {
+        int key = Search.first(0, keys, candidate -> compareKey(candidate, cut) >= 0);
+        return key < keys && compareKey(key, cut) == 0
+                ? rankInKey(firstEntries[key], firstEntries[key + 1], cut)
+                : firstEntries[key];
+    }
+
+    private int compareKey(int key, Cut cut) {
+        return Arrays.compareUnsigned(keyBytes, keyOffsets[key], keyOffsets[key + 1], cut.key(), 0, cut.key().length);
+    }
+
+    int keyOf(int entry) {
+        return Search.first(0, keys, key -> firstEntries[key + 1] > entry);
+    }
+
+    @Override
+    long keyHash(int entry) {
+        int key = keyOf(entry);
+        return KeyHash.of(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
+    }
+
+    @Override
+    void removeDropped() {
+        int keptKeys = 0;
+        int kept = 0;
+        int entry = 0;
+        int keyStart = 0;
+        for (int key = 0; key < keys; key++) {
+            int keyEnd = keyOffsets[key + 1];
+            for (; entry < firstEntries[key + 1]; entry++) {
+                int ordinal = ordinals[entry];
+                ordinals[kept] = ordinal;
+                kept += ~ordinal >>> 31;
+            }
+            if (kept > firstEntries[keptKeys]) {
+                System.arraycopy(keyBytes, keyStart, keyBytes, keyOffsets[keptKeys], keyEnd - keyStart);
+                keyOffsets[keptKeys + 1] = keyOffsets[keptKeys] + keyEnd - keyStart;
+                firstEntries[++keptKeys] = kept;
+            }
+            keyStart = keyEnd;
+        }
+        keys = keptKeys;
+        size = kept;
+    }
+}

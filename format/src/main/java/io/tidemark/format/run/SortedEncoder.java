@@ -1,0 +1,158 @@
+package io.tidemark.format.run;
+
+import com.github.luben.zstd.Zstd;
+import java.util.Arrays;
+
+/**
+ * Cuts ordered keys and their ordinals into blocks. A key is stored once in a block, without the prefix that it shares
+ * with the key before it. Its first ordinal is stored as a gap from zero.
+ *
+ * <pre>
+ * block = keys:u16le sharedLengths:stream suffixLengths:stream entriesLessOne:stream ordinalGaps:stream
+ *         zstdLength:u32le suffixes zero:8    (zstdLength is 0 if the suffixes are plain; see {@link Bits})
+ * </pre>
+ */
+final class SortedEncoder {
+    static final int MAX_KEY_BYTES_PER_BLOCK = 32 * 1024;
+
+    // Below this, the ordinals outweigh the keys, and compression costs more time than it saves space.
+    private static final int COMPRESS_FROM_BYTES_PER_ENTRY = 4;
+    private static final int COMPRESS_FROM_BYTES = 512;
+    private static final int ZSTD_LEVEL = 1;
+
+    private final BlockSink sink;
+    private final int blockEntries;
+    private final boolean compress;
+
+    private byte[] key = {};
+    private int keyLength = -1;
+    private int previousOrdinal;
+
+    private Cut floor = Cut.START;
+    private long[] sharedLengths = {};
+    private long[] suffixLengths = {};
+    private long[] firstEntries = {};
+    private int keys;
+    private int keyBytes;
+    private byte[] suffixes = {};
+    private int suffixBytes;
+    private long[] gaps = {};
+    private int size;
+    private byte[] bytes = {};
+
+    SortedEncoder(BlockSink sink, RunLimits limits, boolean compress) {
+        this.sink = sink;
+        this.blockEntries = limits.blockEntries();
+        this.compress = compress;
+    }
+
+    /** Sets the key of the ordinals that follow, of which there must be at least one. */
+    void key(byte[] source, int start, int end) {
+        int length = end - start;
+        boolean firstEver = keyLength < 0;
+        int shared = firstEver ? 0 : Arrays.mismatch(key, 0, keyLength, source, start, end);
+        if (shared < 0) {
+            return;
+        }
+        if (size == blockEntries || keyBytes + length > MAX_KEY_BYTES_PER_BLOCK) {
+            flush();
+        }
+        if (key.length < length) {
+            key = new byte[2 * length];
+        }
+        System.arraycopy(source, start, key, 0, length);
+        keyLength = length;
+        if (size == 0) {
+            floor = new Cut(Arrays.copyOf(key, firstEver ? length : shared + 1), 0);
+            shared = 0;
+        }
+        storeKey(shared);
+    }
+
+    void add(int[] ordinals, int from, int to) {
+        for (int next = from; next < to; ) {
+            if (size == blockEntries) {
+                flush();
+                floor = new Cut(Arrays.copyOf(key, keyLength), ordinals[next]);
+                storeKey(0);
+            }
+            int taken = Math.min(to - next, blockEntries - size);
+            if (gaps.length < size + taken) {
+                gaps = Arrays.copyOf(gaps, 2 * size + taken);
+            }
+            int previous = previousOrdinal;
+            for (int i = 0; i < taken; i++) {
+                gaps[size + i] = ordinals[next + i] - previous;
+                previous = ordinals[next + i];
+            }
+            previousOrdinal = previous;
+            size += taken;
+            next += taken;
+        }
+    }
+
+    private void storeKey(int shared) {
+        int suffix = keyLength - shared;
+        if (keys == sharedLengths.length) {
+            sharedLengths = Arrays.copyOf(sharedLengths, 2 * keys + 4);
+            suffixLengths = Arrays.copyOf(suffixLengths, sharedLengths.length);
+            firstEntries = Arrays.copyOf(firstEntries, sharedLengths.length);
+        }
+        if (suffixes.length < suffixBytes + suffix) {
+            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix);
+        }
+        System.arraycopy(key, shared, suffixes, suffixBytes, suffix);
+        sharedLengths[keys] = shared;
+        suffixLengths[keys] = suffix;
+        firstEntries[keys++] = size;
+        suffixBytes += suffix;
+        keyBytes += keyLength;
+        previousOrdinal = 0;
+    }
+
+    /** Ends the block. Any key may follow. */
+    void close() {
+        flush();
+        keyLength = -1;
+    }
+
+    private void flush() {
+        if (size == 0) {
+            return;
+        }
+        int bound = 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 3 * Bits.PADDING;
+        if (bytes.length < bound) {
+            bytes = new byte[bound + bound / 4];
+        }
+        long[] entriesLessOne = firstEntries;
+        for (int i = 0; i < keys; i++) {
+            entriesLessOne[i] = (i + 1 < keys ? firstEntries[i + 1] : size) - firstEntries[i] - 1;
+        }
+        Bits.putLong(bytes, 0, keys);
+        int at = Bits.writeStream(sharedLengths, 0, keys, bytes, Short.BYTES);
+        at = Bits.writeStream(suffixLengths, 0, keys, bytes, at);
+        at = Bits.writeStream(entriesLessOne, 0, keys, bytes, at);
+        at = writeSuffixes(Bits.writeStream(gaps, 0, size, bytes, at));
+        Bits.putLong(bytes, at, 0);
+        sink.accept(bytes, at + Bits.PADDING, size, floor, new Cut(Arrays.copyOf(key, keyLength), previousOrdinal));
+        size = 0;
+        keys = 0;
+        keyBytes = 0;
+        suffixBytes = 0;
+    }
+
+    private int writeSuffixes(int start) {
+        int at = start + Integer.BYTES;
+        if (compress && suffixBytes >= Math.max(COMPRESS_FROM_BYTES, COMPRESS_FROM_BYTES_PER_ENTRY * size)) {
+            byte[] frame = Zstd.compress(Arrays.copyOf(suffixes, suffixBytes), ZSTD_LEVEL);
+            if (frame.length < suffixBytes) {
+                Bits.putLong(bytes, start, frame.length);
+                System.arraycopy(frame, 0, bytes, at, frame.length);
+                return at + frame.length;
+            }
+        }
+        Bits.putLong(bytes, start, 0);
+        System.arraycopy(suffixes, 0, bytes, at, suffixBytes);
+        return at + suffixBytes;
+    }
+}

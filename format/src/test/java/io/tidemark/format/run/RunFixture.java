@@ -1,0 +1,139 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.store.MemoryStore;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Files of keys, the runs that index them, and a plain in-memory model of what those runs must hold. */
+final class RunFixture implements AutoCloseable {
+    record Row(byte[] key, long fileId, int position) {
+        String address() {
+            return fileId + ":" + position;
+        }
+    }
+
+    final MemoryStore store = new MemoryStore();
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final Layout layout;
+    private final RunLimits limits;
+    private final List<List<byte[]>> files = new ArrayList<>();
+    private int objects;
+
+    RunFixture(Layout layout, RunLimits limits) {
+        this.layout = layout;
+        this.limits = limits;
+    }
+
+    static KeyBatch batch(List<byte[]> keys) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        int[] offsets = new int[keys.size() + 1];
+        for (int i = 0; i < keys.size(); i++) {
+            bytes.writeBytes(keys.get(i));
+            offsets[i + 1] = bytes.size();
+        }
+        return new KeyBatch(bytes.toByteArray(), offsets, keys.size());
+    }
+
+    Run index(List<List<byte[]>> newFiles, boolean piece) {
+        long[] ids =
+                LongStream.range(files.size(), files.size() + newFiles.size()).toArray();
+        files.addAll(newFiles);
+        List<ExternalSort.FileKeys> sources = newFiles.stream()
+                .map(keys -> new ExternalSort.FileKeys("file", keys.size(), sink -> {
+                    for (int from = 0; from < keys.size(); from += 333) {
+                        sink.accept(batch(keys.subList(from, Math.min(keys.size(), from + 333))));
+                    }
+                }))
+                .toList();
+        List<Shard> shards = new ExternalSort(store, scheduler, limits).sort(layout, sources, piece, this::newLocation);
+        return new Run(ids, newFiles.stream().mapToInt(List::size).toArray(), shards);
+    }
+
+    /** As a writer does: in memory, and stored in the middle of a larger object. */
+    Run build(List<byte[]> keys) {
+        RunBuilder builder = new RunBuilder(layout, limits);
+        builder.add(batch(keys.subList(0, keys.size() / 2)));
+        builder.add(batch(keys.subList(keys.size() / 2, keys.size())));
+        EncodedShard shard = builder.finish();
+        String location = newLocation();
+        store.put(
+                location,
+                ByteBuffer.allocate(shard.bytes().length + 20)
+                        .put(7, shard.bytes())
+                        .array());
+        files.add(keys);
+        return new Run(new long[] {files.size() - 1}, new int[] {keys.size()}, List.of(shard.at(location, 7)));
+    }
+
+    List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
+        RunMerger merger = new RunMerger(store, scheduler, new ReadCache(scheduler, 1 << 20), limits);
+        return MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
+                .map(range -> merger.merge(layout, range, this::newLocation))
+                .toList();
+    }
+
+    Run merge(List<Run> runs, int ranges) {
+        return Run.merged(
+                runs, mergeRanges(runs, ranges).stream().flatMap(List::stream).toList());
+    }
+
+    RunReader coldReader() {
+        return new RunReader(store, scheduler, new ReadCache(scheduler, 1 << 20), limits);
+    }
+
+    List<String> find(RunReader reader, Run run, List<KeyRange> ranges) {
+        List<String> found = new ArrayList<>();
+        reader.find(layout, run, ranges, (fileId, position) -> found.add(fileId + ":" + position));
+        return found;
+    }
+
+    List<String> scan(Run run) {
+        List<String> found = new ArrayList<>();
+        coldReader().scan(layout, run, (hash, fileId, position) -> found.add(hash + "=" + fileId + ":" + position));
+        return found;
+    }
+
+    /** The run's rows in entry order. */
+    List<Row> model(Run run) {
+        List<Row> rows = new ArrayList<>();
+        for (long id : run.fileIds()) {
+            List<byte[]> keys = id == Run.DROPPED ? List.of() : files.get((int) id);
+            for (int position = 0; position < keys.size(); position++) {
+                rows.add(new Row(keys.get(position), id, position));
+            }
+        }
+        rows.sort(
+                layout == Layout.HASH
+                        ? Comparator.comparingLong(RunFixture::hash)
+                        : Comparator.comparing(Row::key, Arrays::compareUnsigned));
+        return rows;
+    }
+
+    List<String> expectedScan(Run run) {
+        return model(run).stream().map(row -> hash(row) + "=" + row.address()).toList();
+    }
+
+    private static long hash(Row row) {
+        return KeyHash.of(row.key(), 0, row.key().length);
+    }
+
+    private String newLocation() {
+        return "runs/" + objects++;
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+    }
+}

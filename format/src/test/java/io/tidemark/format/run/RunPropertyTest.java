@@ -1,0 +1,99 @@
+package io.tidemark.format.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.format.key.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded trees of builds, drops and merges, with tiny buffers, against an in-memory sort. */
+class RunPropertyTest {
+    private static final int SEEDS = Integer.getInteger("tidemark.seeds", 8);
+
+    static Stream<Arguments> cases() {
+        return Arrays.stream(Layout.values())
+                .flatMap(layout -> Arrays.stream(KeyShape.values())
+                        .flatMap(shape ->
+                                IntStream.range(0, SEEDS).mapToObj(seed -> Arguments.of(layout, shape, seed))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("cases")
+    void runsHoldExactlyTheRowsOfTheirFiles(Layout layout, KeyShape shape, int seed) {
+        Random random =
+                new Random(new SplittableRandom(31L * seed + shape.name().hashCode()).nextLong());
+        try (RunFixture fixture = new RunFixture(layout, seed == 0 ? RunLimits.DEFAULT : tinyLimits(random))) {
+            List<Run> merged = new ArrayList<>();
+            for (int group = 0; group < 2; group++) {
+                List<Run> inputs = new ArrayList<>();
+                for (int i = random.nextInt(5); i >= 0; i--) {
+                    inputs.add(someDropped(random, newRun(fixture, layout, shape, random)));
+                }
+                Run run = fixture.merge(inputs, 1 + random.nextInt(6));
+                check(fixture, layout, shape, run, random);
+                merged.add(someDropped(random, run));
+            }
+            check(fixture, layout, shape, merged.get(0), random);
+            check(fixture, layout, shape, fixture.merge(merged, 1 + random.nextInt(20)), random);
+        }
+    }
+
+    private static RunLimits tinyLimits(Random random) {
+        return new RunLimits(
+                1000 << random.nextInt(10),
+                100 << random.nextInt(10),
+                2 + random.nextInt(2 << random.nextInt(9)),
+                2 + random.nextInt(50),
+                random.nextInt(2000));
+    }
+
+    private static Run newRun(RunFixture fixture, Layout layout, KeyShape shape, Random random) {
+        Supplier<List<byte[]>> file = () -> shape.keys(random, random.nextInt(4) == 0 ? 0 : random.nextInt(700));
+        int kind = random.nextInt(3);
+        Run run = kind == 0
+                ? fixture.build(file.get())
+                : fixture.index(Stream.generate(file).limit(random.nextInt(6)).toList(), kind == 1);
+        if (kind == 1) {
+            assertThat(fixture.scan(run).stream().sorted())
+                    .isEqualTo(fixture.expectedScan(run).stream().sorted().toList());
+        } else {
+            check(fixture, layout, shape, run, random);
+        }
+        return run;
+    }
+
+    private static Run someDropped(Random random, Run run) {
+        return random.nextBoolean() ? run : run.retaining(id -> random.nextInt(3) > 0);
+    }
+
+    private static void check(RunFixture fixture, Layout layout, KeyShape shape, Run run, Random random) {
+        assertThat(fixture.scan(run)).isEqualTo(fixture.expectedScan(run));
+        List<RunFixture.Row> model = fixture.model(run);
+        Supplier<byte[]> key = () -> model.isEmpty() || random.nextInt(4) == 0
+                ? shape.keys(random, 1).get(0)
+                : model.get(random.nextInt(model.size())).key();
+        Supplier<KeyRange> range = () -> layout == Layout.HASH || random.nextInt(3) > 0
+                ? KeyRange.exactly(key.get())
+                : new KeyRange(key.get(), random.nextInt(5) == 0 ? null : key.get());
+        RunReader reader = fixture.coldReader();
+        for (int lookup = 0; lookup < 8; lookup++) {
+            List<KeyRange> ranges = Stream.generate(range)
+                    .limit(random.nextInt(2 << random.nextInt(5)))
+                    .toList();
+            List<String> expected = model.stream()
+                    .filter(row -> ranges.stream().anyMatch(one -> one.contains(row.key(), 0, row.key().length)))
+                    .map(RunFixture.Row::address)
+                    .toList();
+            assertThat(fixture.find(reader, run, ranges)).isEqualTo(expected);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.format.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.format.key.KeyRange;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How large runs, ranges, records and lookups are. */
+class RunSizeTest {
+    private final Random random = new Random(3);
+
+    @ParameterizedTest
+    @CsvSource({"SORTED,ONE_VALUE", "HASH,ONE_VALUE", "SORTED,SKEWED", "HASH,INTEGERS", "SORTED,INTEGERS"})
+    void rangesAreEvenAlsoWhenOneValueHasAllTheRows(Layout layout, KeyShape shape) {
+        try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 20, 1 << 20, 16, 10_000, 0))) {
+            List<Run> pieces = Stream.generate(() -> fixture.index(List.of(shape.keys(random, 200)), true))
+                    .limit(400)
+                    .toList();
+            assertThat(fixture.mergeRanges(pieces, 4))
+                    .hasSize(4)
+                    .allSatisfy(shards -> assertThat(
+                                    shards.stream().mapToInt(Shard::entries).sum())
+                            .isBetween(14_000, 26_000));
+        }
+    }
+
+    @Test
+    void aHashEntryTakesUnderSevenBytesAndALookupReadsOneBlock() {
+        try (RunFixture fixture = new RunFixture(Layout.HASH, RunLimits.DEFAULT)) {
+            List<byte[]> keys = IntStream.range(0, 300_000)
+                    .mapToObj(i -> ("PW-2027-" + i).getBytes(StandardCharsets.UTF_8))
+                    .toList();
+            Run run = fixture.index(List.of(keys), false);
+            assertThat(run.bytes()).isLessThan(7L * keys.size());
+
+            List<Integer> hits = new ArrayList<>();
+            int blocks = fixture.coldReader()
+                    .find(Layout.HASH, run, List.of(KeyRange.exactly(keys.get(77))), (file, row) -> hits.add(row));
+            assertThat(hits).containsExactly(77);
+            assertThat(blocks).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void longKeysDoNotMakeLongRecords() {
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT)) {
+            Shard shard = fixture.build(List.of(new byte[100_000])).shards().get(0);
+            assertThat(Stream.concat(Stream.of(shard.first(), shard.last()), shard.samples().stream()))
+                    .allSatisfy(cut -> assertThat(cut.key()).hasSize(128));
+        }
+    }
+
+    @Test
+    void partsOfAnOverflowingSortAreDeleted() {
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(2000, 1 << 20, 64, 1000, 0))) {
+            Run run = fixture.index(List.of(KeyShape.INTEGERS.keys(random, 1000)), false);
+            assertThat(run.shards()).hasSize(1);
+            assertThat(fixture.store.list("runs/", 100)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aHashIndexRefusesRanges() {
+        try (RunFixture fixture = new RunFixture(Layout.HASH, RunLimits.DEFAULT)) {
+            Run run = fixture.build(List.of(new byte[] {1}));
+            assertThatThrownBy(() -> fixture.find(fixture.coldReader(), run, List.of(new KeyRange(new byte[0], null))))
+                    .hasMessageContaining("Cannot look up a range in a hash index");
+        }
+    }
+}
