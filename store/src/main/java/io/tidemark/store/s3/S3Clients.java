@@ -51,7 +51,8 @@ public final class S3Clients {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .putAuthScheme(new ChecksummedPayloadScheme())
-                .overrideConfiguration(configuration -> configuration.retryStrategy(retries()));
+                .overrideConfiguration(configuration ->
+                        configuration.retryStrategy(retries()).addExecutionInterceptor(new DropRefusedConnection()));
         URI endpoint = endpointOrDefault(givenEndpoint);
         return endpoint == null
                 ? builder.crossRegionAccessEnabled(true).build()

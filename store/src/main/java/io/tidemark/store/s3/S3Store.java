@@ -23,7 +23,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** A store below a prefix of an S3 bucket. It also reads {@code s3:} URIs, from the same endpoint. */
 public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
-    private static final int PRECONDITION_FAILED = 412;
+    static final int PRECONDITION_FAILED = 412;
 
     private final S3Address root;
     private final S3Client client;
@@ -60,7 +60,7 @@ public final class S3Store implements ObjectStore {
         S3Address object = own(location);
         return S3Errors.call("write", object, () -> {
             try {
-                // The SDK's own checksum and signing stay on: without them MinIO drops the connection after a 412.
+                // Log entries are small, so they keep the SDK's own checksum and a signature over the body.
                 client.putObject(
                         put -> put.bucket(object.bucket())
                                 .key(object.key())

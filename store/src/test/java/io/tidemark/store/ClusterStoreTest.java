@@ -1,0 +1,95 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterStoreTest extends StoreContract {
+    private Path folder;
+    private StoreConfig config;
+
+    @Override
+    ObjectStore open(Path temporary) {
+        folder = temporary;
+        config = new StoreConfig(at("main"), at("log"), List.of(at("data1"), at("data2")));
+        return Stores.open(config);
+    }
+
+    private URI at(String name) {
+        return folder.resolve(name).toUri();
+    }
+
+    @Test
+    void routesKeysByFolderAndHash() {
+        for (String key : List.of("log/t/1", "catalog/t", "nodes/n")) {
+            store.put(key, bytes(1));
+            assertThat(folder.resolve("log/" + key)).exists();
+        }
+        IntStream.range(0, 90).forEach(i -> store.put("tables/t/" + i, bytes(1)));
+        for (String name : List.of("main", "data1", "data2")) {
+            assertThat(Stores.openPlain(at(name)).list("tables/", 99)).hasSizeBetween(15, 45);
+        }
+    }
+
+    @Test
+    void keepsItsHashBecauseStoredObjectsDependOnIt() {
+        // The top 16 bits of 0xE3069283, which is CRC32C's check value, times 0x9E3779B1.
+        assertThat(ClusterStore.dataStoreIndex("123456789", 1 << 16)).isEqualTo(26352);
+    }
+
+    @Test
+    void joinsByTheMainAddressAlone() throws IOException {
+        store.put("log/t/1", bytes(3));
+        ClusterStore joined = Stores.open(StoreConfig.of(StoreConfig.address(folder + "/./main")));
+        assertThat(joined.get("log/t/1")).isEqualTo(bytes(3));
+        ObjectMapper json = new ObjectMapper();
+        assertThat(json.readValue(json.writeValueAsBytes(joined.config()), StoreConfig.class))
+                .isEqualTo(config);
+    }
+
+    @Test
+    void refusesLayoutsThatWouldLoseOrMixObjects() {
+        assertRefused("was set up with", new StoreConfig(at("main"), at("log"), List.of(at("data2"), at("data1"))));
+        assertRefused("another cluster", new StoreConfig(at("other"), at("log"), List.of()));
+        assertRefused("main store", StoreConfig.of(at("data1")));
+        assertRefused("twice", new StoreConfig(at("fresh"), at("fresh"), List.of()));
+        assertFails(ErrorCode.INVALID, "Invalid address", () -> StoreConfig.address("gs://bucket"));
+    }
+
+    @Test
+    void refusesAStoreThatWasEmptied() throws IOException {
+        Files.move(folder.resolve("log"), folder.resolve("unmounted"));
+        assertFails(ErrorCode.DAMAGED, "emptied", () -> Stores.open(config));
+    }
+
+    @Test
+    void namesADamagedDescriptor() throws IOException {
+        Files.write(folder.resolve("main/layout/descriptor"), new byte[] {'x'}, StandardOpenOption.APPEND);
+        assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> Stores.open(config));
+    }
+
+    @Test
+    void nodesThatStartTogetherAgree() {
+        StoreConfig fresh = new StoreConfig(at("a"), at("b"), List.of(at("c")));
+        assertThat(scheduler.map(
+                        Collections.nCopies(8, fresh),
+                        8,
+                        wanted -> Stores.open(wanted).config()))
+                .containsOnly(fresh);
+    }
+
+    private static void assertRefused(String message, StoreConfig wanted) {
+        assertFails(ErrorCode.INVALID, message, () -> Stores.open(wanted));
+    }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderStoreTest extends StoreContract {
+    @Override
+    ObjectStore open(Path folder) {
+        return new FolderStore(folder.resolve("new/store"));
+    }
+
+    @Test
+    void readsButNeverChangesFilesTakenInPlace(@TempDir Path lake) throws IOException {
+        Path file = Files.write(Files.createDirectory(lake.resolve("day=1 %")).resolve("a+b.parquet"), bytes(10));
+        String uri = file.toUri().toString();
+        assertThat(names(lake.toUri().toString(), 9)).containsExactly(uri);
+        assertFails(ErrorCode.INVALID, "only read", () -> store.delete(List.of(uri)));
+        assertFails(ErrorCode.INVALID, "only read", () -> store.put(uri, bytes(1)));
+        assertThat(store.get(uri)).isEqualTo(bytes(10));
+    }
+
+    @Test
+    void givesUrisThatOtherProgramsCanOpen() throws IOException {
+        store.put("tables/a b", bytes(3));
+        assertThat(Files.readAllBytes(Path.of(URI.create(store.uriOf("tables/a b")))))
+                .isEqualTo(bytes(3));
+        assertThat(store.uriOf("absent/")).endsWith("/new/store/absent/");
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportPolicyTest {
+    private Path base;
+    private Path lake;
+    private ClusterStore store;
+    private ImportPolicy policy;
+
+    @BeforeEach
+    void allowALakeThatHoldsTheStore(@TempDir Path temporary) throws IOException {
+        base = temporary.toRealPath();
+        lake = Files.createDirectory(base.resolve("lake"));
+        store = Stores.open(StoreConfig.of(lake.resolve("store").toUri()));
+        policy = store.importPolicy(List.of(URI.create(lake.toString()), URI.create("s3://bucket/lake")));
+    }
+
+    private Path file(String name) throws IOException {
+        Files.createDirectories(base.resolve(name).getParent());
+        return Files.createFile(base.resolve(name));
+    }
+
+    @Test
+    void givesAFileOneSpelling() throws IOException {
+        Path file = file("lake/a b+c.parquet");
+        Path link = Files.createSymbolicLink(base.resolve("alias"), lake);
+        List<String> spellings = List.of(
+                file.toString(),
+                file.toUri().toString(),
+                "file:" + file,
+                "file://localhost" + file,
+                "file://" + lake + "//./%61%20b%2Bc.parquet",
+                link + "/a b+c.parquet");
+        assertThat(spellings).map(policy::check).containsOnly(file.toUri().toString());
+        Files.delete(file);
+        assertThat(spellings).map(policy::check).containsOnly(file.toUri().toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "other/a",
+                "lake2/a",
+                "lake/../other/a",
+                "lake/%2e%2e/other/a",
+                "lake/..%2Fother/a",
+                "lake/out/a",
+                "lake/out/absent",
+                "lake/link",
+                "lake/dangling",
+                "lake/a%00",
+                "lake/a%zz",
+                "lake/store/tables/t/a",
+                "lake/store/%6cog/1",
+                "lake/store/layout/descriptor",
+                "lake/inward",
+                "lake/store/catalog"
+            })
+    void refusesFilesOutsideTheAllowedPlaces(String name) throws IOException {
+        Files.createSymbolicLink(lake.resolve("link"), file("other/a"));
+        Files.createSymbolicLink(lake.resolve("out"), base.resolve("other"));
+        Files.createSymbolicLink(lake.resolve("dangling"), base.resolve("other/absent"));
+        Files.createSymbolicLink(lake.resolve("inward"), file("lake/store/tables/t/a"));
+        assertFails(ErrorCode.INVALID, name, () -> policy.check("file://" + base + "/" + name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s3://bucket/lake2/a",
+                "s3://bucket2/lake/a",
+                "s3://bucket/lake/../a",
+                "s3://bucket/lake//a",
+                "s3://bucket/lake/./a",
+                "s3://bucket/lake/a?endpoint=http://host.invalid",
+                "s3://user@bucket/lake/a",
+                "s3://bucket/%6cake/a",
+                "http://host.invalid/a",
+                "file://host.invalid/a",
+                "lake/a",
+                "tables/t/a",
+                ""
+            })
+    void refusesOtherAddresses(String uri) {
+        assertFails(ErrorCode.INVALID, uri, () -> policy.check(uri));
+    }
+
+    @Test
+    void takesS3KeysLetterForLetter() {
+        assertThat(policy.check("s3://bucket/lake/t=1%3A2/a b")).isEqualTo("s3://bucket/lake/t=1%3A2/a b");
+    }
+
+    @Test
+    void allowsNothingByDefault() {
+        assertFails(
+                ErrorCode.INVALID,
+                "--allow",
+                () -> store.importPolicy(List.of()).check(lake + "/a"));
+    }
+
+    @Test
+    void expandsAFolderToItsDataFiles() throws IOException {
+        String first = file("lake/_t/day=1/a").toUri().toString();
+        String second = file("lake/_t/day=2/b").toUri().toString();
+        file("lake/_t/_SUCCESS");
+        file("lake/_t/_temporary/c");
+        file("lake/_t/day=1/.a.crc");
+        assertThat(policy.expand(store, lake + "/_t")).containsExactly(first, second);
+        assertThat(policy.expand(store, first)).containsExactly(first);
+    }
+
+    @Test
+    void refusesAFolderThatLeadsElsewhere() throws IOException {
+        Files.createSymbolicLink(file("lake/t/a").resolveSibling("b"), file("other/a"));
+        assertFails(ErrorCode.INVALID, "not inside", () -> policy.expand(store, lake + "/t"));
+        Files.createSymbolicLink(file("lake/u/a").resolveSibling("b"), base.resolve("other"));
+        assertFails(ErrorCode.INVALID, "link to a folder", () -> policy.expand(store, lake + "/u"));
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.minio.MinioServer;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3StoreTest extends StoreContract {
+    private static MinioServer minio;
+
+    @BeforeAll
+    static void startMinio(@TempDir Path folder) {
+        assumeTrue(MinioServer.isRequiredOrInstalled(), "MinIO is missing: run bin/install-tools minio");
+        minio = MinioServer.start(folder);
+        minio.createBucket("contract");
+    }
+
+    @AfterAll
+    static void stopMinio() {
+        if (minio != null) {
+            minio.close();
+        }
+    }
+
+    private static URI at(String place) {
+        return URI.create("s3://" + place + "?endpoint=" + minio.endpoint());
+    }
+
+    @Override
+    ObjectStore open(Path folder) {
+        return Stores.openPlain(at("contract/" + UUID.randomUUID()));
+    }
+
+    @Test
+    void listsAndDeletesMoreThanOnePage() {
+        List<String> keys =
+                IntStream.range(1000, 2003).mapToObj(i -> "log/" + i).toList();
+        scheduler.map(keys, 8, key -> store.putIfAbsent(key, bytes(1)));
+        assertThat(names("log/", Integer.MAX_VALUE)).isEqualTo(keys);
+        assertThat(names("log/", 1001)).isEqualTo(keys.subList(0, 1001));
+        store.delete(keys);
+        assertThat(names("log/", 9)).isEmpty();
+    }
+
+    @Test
+    void namesAMissingBucket() {
+        assertFails(ErrorCode.UNAVAILABLE, "bucket does not exist", () -> Stores.open(StoreConfig.of(at("absent"))));
+    }
+
+    @Test
+    void spreadsOverEndpointsAndImportsFromEach(@TempDir Path folder) {
+        try (MinioServer second = MinioServer.start(folder)) {
+            URI far = second.createBucket("far");
+            Stores.open(new StoreConfig(minio.createBucket("near"), minio.createBucket("logs"), List.of(far)))
+                    .close();
+            try (ClusterStore joined = Stores.open(StoreConfig.of(at("near")));
+                    ObjectStore lake = Stores.openPlain(far)) {
+                lake.put("lake/a%3Ab.parquet", bytes(5));
+                lake.put("lake/_SUCCESS", bytes(0));
+                ImportPolicy policy = joined.importPolicy(List.of(far));
+                assertThat(policy.expand(joined, "s3://far/lake")).containsExactly("s3://far/lake/a%3Ab.parquet");
+                assertThat(joined.get("s3://far/lake/a%3Ab.parquet")).isEqualTo(bytes(5));
+                assertFails(ErrorCode.INVALID, "writes and cleans", () -> policy.check("s3://far/tables/t/a"));
+                assertFails(ErrorCode.INVALID, "another endpoint", () -> joined.importPolicy(List.of(at("far"))));
+                for (int i = 0; i < 10; i++) {
+                    joined.put("tables/t/" + i, bytes(i));
+                    assertThat(joined.get(joined.uriOf("tables/t/" + i))).isEqualTo(bytes(i));
+                }
+                assertThat(lake.list("tables/", 99)).hasSizeBetween(1, 9);
+            }
+            StoreConfig ambiguous = new StoreConfig(at("contract/x"), second.createBucket("contract"), List.of());
+            assertFails(ErrorCode.INVALID, "two endpoints", () -> Stores.open(ambiguous));
+        }
+    }
+}
