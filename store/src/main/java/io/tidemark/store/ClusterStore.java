@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** A cluster's stores seen as one: each location goes to the store that the layout gives it. */
 public final class ClusterStore implements ObjectStore {
     private static final String TABLES = "tables/";
-    private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
+    private static final String INCOMING = "incoming/";
+private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
 
     private final StoreConfig config;
     private final List<ObjectStore> members;
@@ -44,7 +45,7 @@ public final class ClusterStore implements ObjectStore {
     public ImportPolicy importPolicy(List<URI> allowed) {
         List<URI> own = new ArrayList<>();
         for (ObjectStore member : members) {
-            Stream.concat(LOG_FOLDERS.stream(), Stream.of(TABLES, LayoutDescriptor.FOLDER))
+            Stream.concat(LOG_FOLDERS.stream(), Stream.of(TABLES, INCOMING, LayoutDescriptor.FOLDER))
                     .forEach(folder -> own.add(URI.create(member.uriOf(folder))));
         }
         return new ImportPolicy(allowed.stream().map(imports::withoutEndpoint).toList(), own);

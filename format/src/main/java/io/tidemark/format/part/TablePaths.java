@@ -35,7 +35,12 @@ public record TablePaths(String tableId) {
         return iceberg() + String.format(Locale.ROOT, "%08d/", TimeUnit.MILLISECONDS.toHours(snapshotMillis));
     }
 
-    /** The start of every name that is written under one pin. */
+    /** Where Iceberg clients write. It is outside {@link #root} because they need one folder in one bucket. */
+public String incoming() {
+return "incoming/" + tableId + "/";
+}
+
+/** The start of every name that is written under one pin. */
     public String workPrefix(long pin) {
         return work() + pin + "-";
     }
