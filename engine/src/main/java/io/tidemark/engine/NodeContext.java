@@ -1,10 +1,19 @@
 package io.tidemark.engine;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+
 /** Everything through which a node touches the world, so that a simulation can replace it. */
-public record NodeContext(Scheduler scheduler, ObjectStore store, ReadCache cache, Transport transport, MeterRegistry metrics, Settings settings) {
-    public ParquetFiles parquet() { return new ParquetFiles(store, scheduler, cache); }
+public record NodeContext(
+        Scheduler scheduler,
+        ObjectStore store,
+        ReadCache cache,
+        Transport transport,
+        MeterRegistry metrics,
+        Settings settings) {
+    public ParquetFiles parquet() {
+        return new ParquetFiles(store, scheduler, cache);
+    }
 }

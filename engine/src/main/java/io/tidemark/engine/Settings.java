@@ -1,11 +1,11 @@
 package io.tidemark.engine;
 
-import io.tidemark.core.ErrorCode;
-import java.util.Map;
-import io.tidemark.format.run.Run;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.run.Run;
+import java.util.Map;
 
 /**
  * The pace and size of background work. None of it affects an answer.
@@ -20,17 +20,29 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
  */
-public record Settings(long upkeepMillis, long cleanMillis, long checkpointSlots, long taskRows, long segmentRows, long smallRunRows, long settleKeys, long fileRows, long fileBytes) {
-    public static final Settings DEFAULT = new Settings(60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 1 << 19, 512 << 20);
+public record Settings(
+        long upkeepMillis,
+        long cleanMillis,
+        long checkpointSlots,
+        long taskRows,
+        long segmentRows,
+        long smallRunRows,
+        long settleKeys,
+        long fileRows,
+        long fileBytes) {
+    public static final Settings DEFAULT =
+            new Settings(60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 1 << 19, 512 << 20);
 
-    private static final ObjectMapper BY_NAME = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    private static final ObjectMapper BY_NAME =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     /** Overrides settings by their names in snake case. */
     public Settings with(Map<String, String> overrides) {
         ObjectNode values = BY_NAME.valueToTree(this);
         overrides.forEach((name, value) -> {
             if (!values.has(name) || !value.matches("[1-9][0-9]{0,11}")) {
-                throw ErrorCode.INVALID.error("Invalid setting " + name + "=" + value + ": give a positive whole number for one of " + values);
+                throw ErrorCode.INVALID.error("Invalid setting " + name + "=" + value
+                        + ": give a positive whole number for one of " + values);
             }
             values.put(name, Long.parseLong(value));
         });

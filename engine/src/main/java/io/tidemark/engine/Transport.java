@@ -1,6 +1,7 @@
 package io.tidemark.engine;
 
 import java.time.Duration;
+
 /** Carries a message to a server's {@code handle} method and brings back its reply. */
 public interface Transport {
     /** Throws {@code unavailable} if no reply comes in time; the message may still have been delivered. */

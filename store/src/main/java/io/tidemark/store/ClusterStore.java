@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterStore implements ObjectStore {
     private static final String TABLES = "tables/";
     private static final String INCOMING = "incoming/";
-private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
+    private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
 
     private final StoreConfig config;
     private final List<ObjectStore> members;

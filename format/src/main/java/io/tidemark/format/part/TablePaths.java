@@ -36,11 +36,11 @@ public record TablePaths(String tableId) {
     }
 
     /** Where Iceberg clients write. It is outside {@link #root} because they need one folder in one bucket. */
-public String incoming() {
-return "incoming/" + tableId + "/";
-}
+    public String incoming() {
+        return "incoming/" + tableId + "/";
+    }
 
-/** The start of every name that is written under one pin. */
+    /** The start of every name that is written under one pin. */
     public String workPrefix(long pin) {
         return work() + pin + "-";
     }

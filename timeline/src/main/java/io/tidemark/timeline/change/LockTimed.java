@@ -2,12 +2,17 @@ package io.tidemark.timeline.change;
 
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 
 /** How long a locked step took. That includes writing the step's own record, so it needs a later one. */
 public record LockTimed(long index, Step step, double millis) implements Change {
     public enum Step {
         PLAN,
         FINAL
+    }
+
+    public static LockTimed of(long index, Step step, Duration time) {
+        return new LockTimed(index, step, time.toNanos() / 1000 / 1000.0);
     }
 
     @Override

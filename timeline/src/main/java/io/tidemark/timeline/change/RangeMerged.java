@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.Segment;
@@ -8,13 +7,15 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
 /** One finished merging task of a backfill. The last of a segment turns it into a run. */
-public record RangeMerged(long index, long segment, int range, List<Shard> shards) implements Change {
+public record RangeMerged(long index, long segment, long cutInstant, int range, List<Shard> shards) implements Change {
     @Override
     public Verdict decide(TableState state) {
         Segment current = Checks.segment(state, index, segment);
-        List<Cut> cuts = current.cuts();
+        Segment.Cuts cuts = current.cuts();
         Checks.require(
-                cuts != null && range <= cuts.size() && !current.ranges().containsKey(range),
+                cuts != null
+                        && cuts.instant() == cutInstant
+                        && !current.ranges().containsKey(range),
                 "The segment does not wait for this range");
         return Verdict.RECORD;
     }

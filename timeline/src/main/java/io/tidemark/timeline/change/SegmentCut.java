@@ -16,7 +16,7 @@ public record SegmentCut(long index, long segment, List<Cut> cuts) implements Ch
 
     @Override
     public void apply(Draft draft) {
-        Segment cut = Checks.segment(draft.before, index, segment).cutAt(cuts);
+        Segment cut = Checks.segment(draft.before, index, segment).cutAt(new Segment.Cuts(draft.instant, cuts));
         draft.updateIndex(index, building -> building.with(building.backfill().with(cut, 0, 0)));
     }
 }

@@ -10,4 +10,4 @@ import java.time.Duration;
  * @param state the table just after the change was decided
  * @param lockTime from the start of deciding its batch until that was durable
  */
-public record Outcome(long instant, TableState state, Duration lockTime) {}
+public record Outcome(long instant, boolean recorded, TableState state, Duration lockTime) {}

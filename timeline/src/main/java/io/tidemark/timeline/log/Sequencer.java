@@ -185,7 +185,8 @@ public final class Sequencer implements AutoCloseable {
                 }
                 long instant = verdict instanceof Verdict.AlreadyDone done ? done.instant() : state.instant();
                 TableState after = state;
-                replies.add(lockTime -> request.reply().complete(new Outcome(instant, after, lockTime)));
+                replies.add(lockTime -> request.reply()
+                        .complete(new Outcome(instant, verdict instanceof Verdict.Accepted, after, lockTime)));
             } catch (RuntimeException refusal) {
                 replies.add(lockTime -> request.reply().completeExceptionally(refusal));
             }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Timeline {
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
+    private final AtomicLong promisedInstant = new AtomicLong();
 
     public Timeline(TableLog log, Scheduler scheduler) {
         this.log = log;
@@ -55,6 +57,14 @@ public final class Timeline {
         return scheduler.await(confirmation);
     }
 
+    /** Catches up with an instant that a sequencer has published. From now on, a log that ends before it is damaged. */
+    public void reach(long instant) {
+        promisedInstant.accumulateAndGet(instant, Math::max);
+        if (head.state().instant() < instant) {
+            fresh();
+        }
+    }
+
     /** As {@link #fresh}, but also makes sure that the end found is not a hole left by a lost slot. */
     public Head freshAndWhole() {
         Head end = fresh();
@@ -78,7 +88,12 @@ public final class Timeline {
             nextConfirmation = null;
         }
         try {
-            confirmation.complete(head.slot() == 0 ? load() : advance(readToEnd(head)));
+            long promised = promisedInstant.get();
+            Head end = head.slot() == 0 ? load() : advance(readToEnd(head));
+            if (end.state().instant() < promised) {
+                throw log.missingSlot(end.slot() + 1);
+            }
+            confirmation.complete(end);
         } catch (RuntimeException | Error e) {
             confirmation.completeExceptionally(e);
         }

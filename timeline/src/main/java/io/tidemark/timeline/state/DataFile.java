@@ -29,6 +29,11 @@ public record DataFile(
         return addedAt <= instant && instant < removedAt;
     }
 
+    /** Whether it is ours to delete although it lies outside the table's folder. */
+    public boolean handedOver() {
+        return owned && source.etag() != null;
+    }
+
     public boolean removed() {
         return removedAt != NOT_REMOVED;
     }

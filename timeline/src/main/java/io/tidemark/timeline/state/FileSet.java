@@ -39,13 +39,12 @@ public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, T
     }
 
     public FileSet expire(DataFile file) {
-        boolean handedOver = file.owned() && file.source().etag() != null;
         return new FileSet(
                 byId.minus(file.id()),
                 nextId,
                 live,
                 stored.plus(-1, file),
-                handedOver ? trash.plus(file.source().location()) : trash);
+                file.handedOver() ? trash.plus(file.source().location()) : trash);
     }
 
     public FileSet forgetTrash(List<String> deleted) {

@@ -66,6 +66,12 @@ public record Index(
         return status != Status.FAILED;
     }
 
+    /** Whether the sequencer of this epoch has taken a locked step and is about to record its time. */
+    public boolean awaitsLockTime(long epoch) {
+        return (lockTimes.planMillis() == null && id() > epoch)
+                || (ready() && lockTimes.finalMillis() == null && outcome > epoch);
+    }
+
     public long rowsTotal() {
         return plan.rows();
     }

@@ -13,6 +13,7 @@ public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
         SETTLE,
         COMPACT,
         INDEX,
+        CLEAN,
         READ
     }
 }

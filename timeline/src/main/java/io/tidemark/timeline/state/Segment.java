@@ -20,10 +20,13 @@ public record Segment(
         long fromId,
         long toId,
         TreePMap<Long, Piece> pieces,
-        @Nullable List<Cut> cuts,
+        @Nullable Cuts cuts,
         TreePMap<Integer, List<Shard>> ranges) {
     /** Covers the files from one id up to another that were retained when it was sorted. */
     public record Piece(long fromId, long toId, Run run) {}
+
+    /** The instant tells these cuts from those of an attempt that was reset. */
+    public record Cuts(long instant, List<Cut> points) {}
 
     public static Segment unsorted(long fromId, long toId) {
         return new Segment(fromId, toId, TreePMap.empty(), null, TreePMap.empty());
@@ -33,7 +36,7 @@ public record Segment(
         return new Segment(fromId, toId, pieces.plus(piece.fromId(), piece), cuts, ranges);
     }
 
-    public Segment cutAt(List<Cut> chosen) {
+    public Segment cutAt(Cuts chosen) {
         return new Segment(fromId, toId, pieces, chosen, ranges);
     }
 
@@ -57,7 +60,7 @@ public record Segment(
     }
 
     public boolean merged() {
-        return cuts != null && ranges.size() == cuts.size() + 1;
+        return cuts != null && ranges.size() == cuts.points().size() + 1;
     }
 
     public List<Run> pieceRuns() {

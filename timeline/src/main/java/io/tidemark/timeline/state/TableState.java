@@ -103,6 +103,28 @@ public record TableState(
         return file != null && file.removedAt() > horizon;
     }
 
+    /** Whether work that is written under this pin can still be committed. */
+    public boolean pinned(long pin) {
+        Index index = indexes.get(pin);
+        return pins.containsKey(pin) || (index != null && index.building());
+    }
+
+    /** All that remains of a dropped table once its objects are deleted. */
+    public TableState emptied() {
+        return new TableState(
+                header,
+                instant,
+                horizon,
+                leader,
+                FileSet.EMPTY,
+                Tail.EMPTY,
+                indexes,
+                pins,
+                Ledger.EMPTY,
+                TreePMap.empty(),
+                TreePMap.empty());
+    }
+
     public Optional<Index> findIndex(String name) {
         return indexes.values().stream()
                 .filter(index -> index.name().equals(name))

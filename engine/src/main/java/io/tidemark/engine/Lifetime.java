@@ -1,0 +1,72 @@
+package io.tidemark.engine;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of a component, and of the background loops that end with it. */
+public final class Lifetime {
+    private static final Logger LOG = LoggerFactory.getLogger(Lifetime.class);
+
+    private final Scheduler scheduler;
+    private final CompletableFuture<Void> ended;
+
+    public Lifetime(Scheduler scheduler, CompletableFuture<Void> ended) {
+        this.scheduler = scheduler;
+        this.ended = ended;
+    }
+
+    public Lifetime(Scheduler scheduler) {
+        this(scheduler, new CompletableFuture<>());
+    }
+
+    public boolean alive() {
+        return !ended.isDone();
+    }
+
+    public void end() {
+        ended.complete(null);
+    }
+
+    /** Returns early, and false, when the life ends. */
+    public boolean pause(Duration duration) {
+        return !scheduler.awaitDone(ended, duration);
+    }
+
+    /** Runs a step in the background, now and then again after each pause. */
+    public void repeat(String what, Duration pause, Runnable step) {
+        repeatWhile(() -> true, what, pause, step);
+    }
+
+    public void repeatWhile(BooleanSupplier needed, String what, Duration pause, Runnable step) {
+        scheduler.start(() -> {
+            while (alive() && needed.getAsBoolean()) {
+                attempt(what, step);
+                pause(pause);
+            }
+        });
+    }
+
+    /** Logs a failure and returns false, for work that will be tried again. */
+    public boolean attempt(String what, Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (RuntimeException e) {
+            if (!alive()) {
+                return false;
+            }
+            switch (e instanceof TidemarkException error ? error.code() : ErrorCode.INTERNAL) {
+                case INTERNAL -> LOG.error("{} failed", what, e);
+                case REFUSED, NOT_FOUND -> LOG.debug("{} was overtaken: {}", what, e.getMessage());
+                default -> LOG.warn("{} will be tried again: {}", what, e.getMessage());
+            }
+            return false;
+        }
+    }
+}

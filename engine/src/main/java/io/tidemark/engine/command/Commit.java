@@ -1,0 +1,57 @@
+package io.tidemark.engine.command;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.Ledger;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Commits parts, and then files that are taken in place, atomically.
+ *
+ * @param upsert never treat the files as a keyed table's first import
+ * @param handOver cleanup may delete the files once they have expired
+ */
+public record Commit(String requestId, List<String> parts, List<String> files, boolean upsert, boolean handOver)
+        implements Command {
+    private static final int MAX_REQUEST_ID_LENGTH = 1024;
+
+    public Commit {
+        if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
+            throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+        }
+    }
+
+    public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
+        this(requestId, parts, files, upsert, false);
+    }
+
+    @Override
+    public long run(Leadership leader) {
+        Term term = leader.term();
+        Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
+        OptionalLong first = term.state().ledger().judge(idAlone);
+        if (first.isPresent()) {
+            return first.getAsLong();
+        }
+        Ledger.Claim claim = idAlone;
+        Committed committed;
+        try {
+            CommitLoader loader = new CommitLoader(leader, this);
+            claim = loader.claim();
+            committed = loader.load();
+        } catch (TidemarkException unusable) {
+            // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
+            return term.confirmedState().ledger().judge(claim).orElseThrow(() -> unusable);
+        }
+        return term.record(committed).instant();
+    }
+
+    @Override
+    public Duration timeout() {
+        return Command.super.timeout().plusMillis(200L * (parts.size() + files.size()));
+    }
+}

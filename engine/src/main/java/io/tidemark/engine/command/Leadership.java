@@ -1,0 +1,19 @@
+package io.tidemark.engine.command;
+
+import io.tidemark.engine.job.IndexJobs;
+import io.tidemark.engine.job.ReadPins;
+import io.tidemark.engine.job.TableJobs;
+import io.tidemark.engine.job.Term;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.log.Timeline;
+
+/** Everything that runs on a table's sequencer, and that commands act on. */
+public record Leadership(Term term, ImportPolicy imports, IndexJobs indexes, TableJobs jobs, ReadPins readPins) {
+    public static Leadership begin(Term term, Timeline timeline, ImportPolicy imports) {
+        IndexJobs indexes = new IndexJobs(term);
+        TableJobs jobs = new TableJobs(term, timeline, indexes);
+        indexes.startMissing();
+        jobs.start();
+        return new Leadership(term, imports, indexes, jobs, new ReadPins(term));
+    }
+}

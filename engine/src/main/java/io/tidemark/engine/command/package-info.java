@@ -1,0 +1,2 @@
+/** Requests that a table's sequencer carries out. */
+package io.tidemark.engine.command;

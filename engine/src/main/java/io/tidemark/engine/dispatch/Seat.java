@@ -1,0 +1,39 @@
+package io.tidemark.engine.dispatch;
+
+import io.tidemark.engine.rpc.Message;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a server knows of one worker. Guarded by the board. */
+final class Seat {
+    private static final int QUICK_TASKS = 2;
+
+    record Lease(Ticket ticket, long startNanos) {}
+
+    final Map<Long, Lease> leases = new LinkedHashMap<>();
+    long sequence = -1;
+    int slots;
+    long heardNanos;
+    long restUntilNanos;
+
+    @Nullable
+    CompletableFuture<Message.Assignments> waitingPoll;
+
+    Seat(long nowNanos) {
+        restUntilNanos = nowNanos;
+    }
+
+    boolean hasRoom(Lane lane) {
+        boolean quick = lane == Lane.QUICK;
+        return leases.values().stream()
+                        .filter(lease -> (lease.ticket().group.lane == Lane.QUICK) == quick)
+                        .count()
+                < (quick ? QUICK_TASKS : slots);
+    }
+
+    boolean runs(Ticket ticket) {
+        return leases.values().stream().anyMatch(lease -> lease.ticket() == ticket);
+    }
+}

@@ -1,0 +1,210 @@
+package io.tidemark.engine.dispatch;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.log.Smile;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leases a server's tasks to the workers that poll it. All of this is soft state: the first completion wins, a silent
+ * worker's tasks go to others, and a slow task is run twice.
+ */
+public final class TaskBoard {
+    public static final Duration POLL_WAIT = Duration.ofSeconds(1);
+
+    private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int MAX_FAILURES = 4;
+    private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
+
+    private final Scheduler scheduler;
+    private final Map<Lane, Deque<Ticket>> queues = new TreeMap<>();
+    private final int[] running = new int[Lane.values().length];
+    private final Map<String, Seat> seats = new LinkedHashMap<>();
+    private long nextLeaseId;
+
+    public TaskBoard(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        // Workers may still report leases from before this server restarted.
+        this.nextLeaseId = scheduler.random().nextLong();
+    }
+
+    /** Cancelling the future withdraws the task. */
+    public CompletableFuture<Result> submit(Task<?> task, TaskGroup group) {
+        Ticket ticket = new Ticket(group, Smile.write(task));
+        synchronized (this) {
+            ticket.queued = true;
+            queue(group.lane).addLast(ticket);
+            dispatch();
+        }
+        return ticket.result;
+    }
+
+    public Message.Assignments poll(Message.Poll poll) {
+        CompletableFuture<Message.Assignments> reply = new CompletableFuture<>();
+        Seat seat;
+        synchronized (this) {
+            seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(scheduler.nanoTime()));
+            if (poll.sequence() <= seat.sequence) {
+                return new Message.Assignments(List.of());
+            }
+            seat.sequence = poll.sequence();
+            seat.slots = poll.slots();
+            seat.heardNanos = scheduler.nanoTime();
+            seat.waitingPoll = reply;
+            // A lease that the worker doesn't list was in a reply that got lost.
+            seat.leases.keySet().stream()
+                    .filter(id -> !poll.running().contains(id))
+                    .toList()
+                    .forEach(id -> giveUp(seat, id));
+            dispatch();
+        }
+        scheduler.awaitDone(reply, POLL_WAIT);
+        synchronized (this) {
+            reply.complete(new Message.Assignments(List.of()));
+        }
+        return scheduler.await(reply);
+    }
+
+    public void report(Message.Report report) {
+        Ticket ticket;
+        synchronized (this) {
+            Seat seat = seats.get(report.worker());
+            Seat.Lease lease = seat == null ? null : seat.leases.get(report.task());
+            if (seat == null || lease == null) {
+                return;
+            }
+            ticket = lease.ticket();
+            Failure failure = report.result().failure();
+            boolean maybeTheWorker = failure != null
+                    && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.INTERNAL);
+            if (maybeTheWorker && ++ticket.failures < MAX_FAILURES) {
+                seat.restUntilNanos = scheduler.nanoTime() + REST_AFTER_FAILURE_NANOS;
+                giveUp(seat, report.task());
+                dispatch();
+                return;
+            }
+            ticket.group.finished(scheduler.nanoTime() - lease.startNanos());
+            release(seat, report.task());
+            dispatch();
+        }
+        ticket.result.complete(report.result());
+    }
+
+    /** Forgets silent workers and queues a second copy of slow tasks. */
+    public synchronized void review() {
+        long now = scheduler.nanoTime();
+        for (Seat seat : seats.values()) {
+            if (now - seat.heardNanos > SILENCE_NANOS) {
+                List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
+            }
+            for (Seat.Lease lease : seat.leases.values()) {
+                Ticket ticket = lease.ticket();
+                if (ticket.running == 1
+                        && !ticket.queued
+                        && seats.size() > 1
+                        && ticket.group.slow(now - lease.startNanos())) {
+                    ticket.queued = true;
+                    queue(ticket.group.lane).addLast(ticket);
+                }
+            }
+        }
+        seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
+        dispatch();
+    }
+
+    public synchronized List<String> workers() {
+        return List.copyOf(seats.keySet());
+    }
+
+    public synchronized int slots() {
+        return seats.values().stream().mapToInt(seat -> seat.slots).sum();
+    }
+
+    public synchronized int queued(Lane lane) {
+        return queue(lane).size();
+    }
+
+    public synchronized int running(Lane lane) {
+        return running[lane.ordinal()];
+    }
+
+    private Deque<Ticket> queue(Lane lane) {
+        return queues.computeIfAbsent(lane, unused -> new ArrayDeque<>());
+    }
+
+    private Ticket release(Seat seat, long leaseId) {
+        Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
+        ticket.running--;
+        running[ticket.group.lane.ordinal()]--;
+        return ticket;
+    }
+
+    private void giveUp(Seat seat, long leaseId) {
+        Ticket ticket = release(seat, leaseId);
+        if (ticket.running == 0 && !ticket.queued) {
+            ticket.queued = true;
+            queue(ticket.group.lane).addFirst(ticket);
+        }
+    }
+
+    private void dispatch() {
+        long now = scheduler.nanoTime();
+        for (Seat seat : seats.values()) {
+            if (queues.values().stream().allMatch(Deque::isEmpty)) {
+                return;
+            }
+            CompletableFuture<Message.Assignments> poll = seat.waitingPoll;
+            if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
+                continue;
+            }
+            List<Message.Assignment> given = new ArrayList<>();
+            for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
+                ticket.running++;
+                running[ticket.group.lane.ordinal()]++;
+                seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
+                given.add(new Message.Assignment(nextLeaseId++, ticket.group.lane != Lane.QUICK, ticket.task));
+            }
+            if (!given.isEmpty()) {
+                poll.complete(new Message.Assignments(given));
+            }
+        }
+    }
+
+    private @Nullable Ticket next(Seat seat) {
+        boolean upkeepIsOwed = running(Lane.UPKEEP) * BUILD_SLOTS_PER_UPKEEP_SLOT < running(Lane.BUILD);
+        for (Lane lane : upkeepIsOwed
+                ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
+                : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
+            if (queue(lane).isEmpty() || !seat.hasRoom(lane)) {
+                continue;
+            }
+            for (Iterator<Ticket> waiting = queue(lane).iterator(); waiting.hasNext(); ) {
+                Ticket ticket = waiting.next();
+                if (ticket.result.isDone()) {
+                    waiting.remove();
+                } else if (!seat.runs(ticket)) {
+                    waiting.remove();
+                    ticket.queued = false;
+                    return ticket;
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.dispatch.Lane;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.CompactFiles;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Joins small files and rewrites those with many dead rows. It takes only settled files, so it never reads the tail. */
+final class Compaction {
+    private static final int SMALL_FRACTION = 8;
+    private static final int MOST_INPUTS = 1024;
+    /** Settling waits for the round, so a backlog is worked off over several. */
+    private static final int BACKGROUND_TASKS_PER_SLOT = 16;
+
+    private final Term term;
+
+    Compaction(Term term) {
+        this.term = term;
+    }
+
+    void round(Effort effort) {
+        if (choose(term.state(), effort).isEmpty()) {
+            return;
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
+            TableSpec table = job.snapshot().spec();
+            TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+            long limit = effort == Effort.BACKGROUND
+                    ? (long) BACKGROUND_TASKS_PER_SLOT
+                            * Math.max(1, term.board().slots())
+                    : Long.MAX_VALUE;
+            CompletableFuture<?>[] groups = choose(job.snapshot(), effort).stream()
+                    .limit(limit)
+                    .map(inputs -> job.run(
+                                    new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
+                            .thenCompose(written -> job.record(new Compacted(
+                                    job.pin(),
+                                    inputs.stream().map(DataFile::id).toList(),
+                                    inputs.getFirst().settledThrough(),
+                                    written.data(),
+                                    written.entries()))))
+                    .toArray(CompletableFuture<?>[]::new);
+            // One unreadable file fails only its own group.
+            job.await(CompletableFuture.allOf(groups));
+        }
+    }
+
+    private List<List<DataFile>> choose(TableState state, Effort effort) {
+        Map<Long, List<DataFile>> bySettledInstant = state.filesAt(state.instant())
+                .filter(file -> settled(state, file) && (small(file) || wasteful(file, effort)))
+                .collect(Collectors.groupingBy(
+                        file -> state.schema().keyed() ? file.settledThrough() : 0, TreeMap::new, Collectors.toList()));
+        return bySettledInstant.values().stream()
+                .flatMap(files -> Groups.packed(files, file -> Math.max(share(file), 1.0 / MOST_INPUTS)).stream())
+                .filter(group -> group.size() > 1 || wasteful(group.getFirst(), effort))
+                .toList();
+    }
+
+    /** An output that is not settled past an input's own commit would be superseded by that commit's keys. */
+    private static boolean settled(TableState state, DataFile file) {
+        Tail tail = state.tail();
+        return file.settledThrough() >= tail.settledThrough()
+                && (file.settledThrough() >= file.addedAt() || !tail.commits().containsKey(file.addedAt()));
+    }
+
+    private double share(DataFile file) {
+        Settings settings = term.settings();
+        return Math.max(
+                (double) file.rows() / settings.fileRows(),
+                (double) file.source().size() / settings.fileBytes());
+    }
+
+    private boolean small(DataFile file) {
+        return share(file) * SMALL_FRACTION < 1;
+    }
+
+    private boolean wasteful(DataFile file, Effort effort) {
+        VectorRef vector = file.vector();
+        return vector != null
+                && (vector.deadRows() * 4L >= file.rows()
+                        || (effort == Effort.REQUESTED && small(file))
+                        || effort.mustErase(term, vector.sinceMillis()));
+    }
+}

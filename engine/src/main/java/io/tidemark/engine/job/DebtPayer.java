@@ -1,0 +1,78 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.dispatch.Lane;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.timeline.change.FilesCovered;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Covers the files that came without entries for one index. */
+final class DebtPayer {
+    private static final Duration SET_ASIDE_TIME = Duration.ofMinutes(1);
+
+    private final Term term;
+    private final IndexSpec index;
+    private final TaskGroup quick = new TaskGroup(Lane.QUICK);
+    private final TaskGroup large = new TaskGroup(Lane.UPKEEP);
+    // One unreadable file must not keep the others of its task in debt.
+    private final Map<String, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
+
+    DebtPayer(Term term, IndexSpec index) {
+        this.term = term;
+        this.index = index;
+    }
+
+    void payInBackground() {
+        unreadableSinceNanos
+                .values()
+                .removeIf(since -> term.scheduler().since(since).compareTo(SET_ASIDE_TIME) > 0);
+        try {
+            pay(
+                    Term.PATIENCE,
+                    file -> !unreadableSinceNanos.containsKey(file.source().location()));
+        } catch (DamagedObjectException damage) {
+            unreadableSinceNanos.put(damage.location(), term.scheduler().nanoTime());
+            throw damage;
+        }
+    }
+
+    void payNow() {
+        pay(Duration.ZERO, file -> true);
+    }
+
+    private void pay(Duration patience, Predicate<DataFile> wanted) {
+        if (owed(term.state()).noneMatch(wanted)) {
+            return;
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+            List<DataFile> files = owed(job.snapshot()).filter(wanted).toList();
+            long taskRows =
+                    term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
+            job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
+                    .map(group -> IndexTasks.index(job, groupFor(group), index, group, false)
+                            .thenCompose(run -> job.record(new FilesCovered(job.pin(), index.id(), run))))
+                    .toList());
+        }
+    }
+
+    private TaskGroup groupFor(List<DataFile> files) {
+        return files.stream().mapToLong(DataFile::rows).sum()
+                        <= 2 * term.settings().smallRunRows()
+                ? quick
+                : large;
+    }
+
+    private Stream<DataFile> owed(TableState state) {
+        return state.index(index.id()).coverage().debt().stream().map(id -> Objects.requireNonNull(state.file(id)));
+    }
+}

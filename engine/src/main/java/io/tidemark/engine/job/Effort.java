@@ -1,0 +1,24 @@
+package io.tidemark.engine.job;
+
+import java.time.Duration;
+
+/** Why a round of upkeep runs, which decides how much it rewrites. */
+public enum Effort {
+    /** By itself: only what pays off, and what is due for erasure. */
+    BACKGROUND,
+    /** Somebody waits for it: also what is cheap. */
+    REQUESTED,
+    /** Everything that holds a dead row or entry. */
+    PURGE;
+
+    Duration patience() {
+        return this == BACKGROUND ? Term.PATIENCE : Duration.ZERO;
+    }
+
+    /** Whether dead contents must go from an object that may have held them since the given time. */
+    boolean mustErase(Term term, long sinceMillis) {
+        return this == PURGE
+                || term.scheduler().nowMillis() - sinceMillis
+                        >= term.state().header().retention().eraseSeconds() * 1000;
+    }
+}

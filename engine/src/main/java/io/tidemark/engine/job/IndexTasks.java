@@ -1,0 +1,48 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.IndexFiles;
+import io.tidemark.engine.task.MergeRange;
+import io.tidemark.engine.task.Shards;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.RangeMerge;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.state.DataFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The two kinds of index task, for backfill, debt and merging alike. */
+final class IndexTasks {
+    static final int FILES_PER_TASK = 256;
+
+    private IndexTasks() {}
+
+    static CompletableFuture<Run> index(
+            Job job, TaskGroup group, IndexSpec index, List<DataFile> files, boolean piece) {
+        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
+        int[] rows = files.stream().mapToInt(DataFile::rows).toArray();
+        CompletableFuture<Shards> shards = files.isEmpty()
+                ? CompletableFuture.completedFuture(new Shards(List.of()))
+                : job.run(
+                        new IndexFiles(
+                                index, files.stream().map(DataFile::source).toList(), piece, job.output()),
+                        group);
+        return shards.thenApply(written -> new Run(ids, rows, written.list()));
+    }
+
+    static CompletableFuture<List<Shard>> merge(Job job, TaskGroup group, IndexSpec index, RangeMerge range) {
+        return range.inputs().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : job.run(new MergeRange(index.layout(), range, job.output()), group)
+                        .thenApply(Shards::list);
+    }
+
+    static long coveredRows(List<Run> runs) {
+        return runs.stream().flatMapToInt(Run::coveredRows).asLongStream().sum();
+    }
+
+    static boolean holds(Run run, String location) {
+        return run.shards().stream().anyMatch(shard -> shard.slice().location().equals(location));
+    }
+}

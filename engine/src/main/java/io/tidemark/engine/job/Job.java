@@ -1,0 +1,136 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.PinEnded;
+import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tasks and records under one pin. The first failure of any of them ends the job, and so does the loss of the pin or of
+ * the term. Closing it withdraws the tasks that are left.
+ */
+final class Job implements AutoCloseable {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final Term term;
+    private final long pin;
+    private final TableState snapshot;
+    private final Duration patience;
+    private final Set<CompletableFuture<?>> tasks = new LinkedHashSet<>();
+    private final CompletableFuture<Void> failed = new CompletableFuture<>();
+
+    private Job(Term term, long pin, TableState snapshot, Duration patience) {
+        this.term = term;
+        this.pin = pin;
+        this.snapshot = snapshot;
+        this.patience = patience;
+    }
+
+    /** {@code patience} is how long each of its records may wait to share a batch. */
+    static Job pinned(Term term, Pin.Kind kind, Duration patience) {
+        Outcome taken = term.scheduler().await(term.sequencer().submit(new PinTaken(kind), patience));
+        return new Job(term, taken.instant(), taken.state(), patience);
+    }
+
+    static Job backfilling(Term term, long indexId) {
+        return new Job(term, indexId, term.state(), Term.PATIENCE);
+    }
+
+    long pin() {
+        return pin;
+    }
+
+    TableState snapshot() {
+        return snapshot;
+    }
+
+    Output output() {
+        return new Output(snapshot.paths().workPrefix(pin));
+    }
+
+    <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {
+        CompletableFuture<Result> result = term.board().submit(task, group);
+        synchronized (tasks) {
+            tasks.add(result);
+        }
+        if (failed.isDone()) {
+            result.cancel(false);
+        }
+        return result.thenApply(done -> {
+            synchronized (tasks) {
+                tasks.remove(result);
+            }
+            return done.get(task.resultType());
+        });
+    }
+
+    /** Queues a record behind this job's earlier ones. A refusal fails the job. */
+    CompletableFuture<Outcome> record(Change change) {
+        return vital(term.sequencer().submit(change, patience));
+    }
+
+    /** Makes the future's failure the job's, at once and not only when somebody awaits it. */
+    <T> CompletableFuture<T> vital(CompletableFuture<T> future) {
+        return future.whenComplete((value, failure) -> {
+            if (failure != null) {
+                failed.completeExceptionally(failure);
+            }
+        });
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        CompletableFuture<?> either = CompletableFuture.anyOf(future, failed);
+        while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {
+            check();
+        }
+        return future.isDone() ? term.scheduler().await(future) : throwFailure();
+    }
+
+    <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
+        return futures.stream().map(this::vital).toList().stream()
+                .map(this::await)
+                .toList();
+    }
+
+    void check() {
+        if (failed.isDone()) {
+            throwFailure();
+        }
+        if (!term.lifetime().alive()) {
+            throw Term.ended();
+        }
+        if (!term.state().pinned(pin)) {
+            throw ErrorCode.REFUSED.error("Pin " + pin + " has ended");
+        }
+    }
+
+    @Override
+    public void close() {
+        failed.completeExceptionally(ErrorCode.REFUSED.error("The job has ended"));
+        List<CompletableFuture<?>> left;
+        synchronized (tasks) {
+            left = List.copyOf(tasks);
+        }
+        left.forEach(task -> task.cancel(false));
+        if (snapshot.pins().containsKey(pin)) {
+            term.sequencer().submit(new PinEnded(pin), Term.PATIENCE);
+        }
+    }
+
+    private <T> T throwFailure() {
+        term.scheduler().await(failed);
+        throw new IllegalStateException("A job's failure has no cause");
+    }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.engine.job;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Work that runs one round at a time, by itself or on request. */
+final class Rounds {
+    /** On a large table a round is long, and the pause after it keeps it to a share of the time. */
+    private static final int PAUSE_PER_ROUND_TIME = 4;
+
+    private final Term term;
+    private final AtomicBoolean running = new AtomicBoolean();
+    private volatile long lastEndNanos;
+    private volatile Duration lastLength = Duration.ZERO;
+
+    Rounds(Term term) {
+        this.term = term;
+        this.lastEndNanos = term.scheduler().nanoTime();
+    }
+
+    boolean due(Duration interval) {
+        Duration idle = term.scheduler().since(lastEndNanos);
+        return idle.compareTo(interval) >= 0 && idle.compareTo(lastLength.multipliedBy(PAUSE_PER_ROUND_TIME)) >= 0;
+    }
+
+    void run(Runnable round) {
+        term.awaitCondition(() -> running.compareAndSet(false, true));
+        long startNanos = term.scheduler().nanoTime();
+        try {
+            round.run();
+        } finally {
+            lastLength = Collections.min(List.of(term.scheduler().since(startNanos), Duration.ofMinutes(2)));
+            lastEndNanos = term.scheduler().nanoTime();
+            running.set(false);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.dispatch.Lane;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.change.RunsMerged;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Merges one index's runs, and rewrites those that hold entries of expired files. */
+final class RunUpkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
+
+    private final Term term;
+    private final IndexSpec index;
+    private final Set<Long> merging = ConcurrentHashMap.newKeySet();
+
+    RunUpkeep(Term term, IndexSpec index) {
+        this.term = term;
+        this.index = index;
+    }
+
+    /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
+    void startMerges() {
+        for (List<StoredRun> group : new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()))) {
+            if (claim(group)) {
+                term.scheduler()
+                        .start(() -> term.lifetime().attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE)));
+            }
+        }
+    }
+
+    /** Returns once no run is worth rewriting for its dead entries. */
+    void purge(Effort effort) {
+        TableState state = term.state();
+        Predicate<StoredRun> due = stored -> worthPurging(state, stored, effort);
+        if (effort != Effort.BACKGROUND) {
+            // A merge in flight may have begun before the files expired.
+            List<Long> busy = List.copyOf(merging);
+            term.awaitCondition(() -> busy.stream().noneMatch(merging::contains));
+        }
+        term.scheduler().map(idleRuns(term.state()).stream().filter(due).toList(), 8, stored -> {
+            if (claim(List.of(stored))) {
+                mergeClaimed(List.of(stored), effort.patience());
+            } else if (effort != Effort.BACKGROUND) {
+                term.awaitCondition(() -> !merging.contains(stored.id()));
+            }
+            return stored;
+        });
+    }
+
+    private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
+        Run run = stored.run();
+        // A run that is newer than the state may cover files that the state has not heard of.
+        long deadRows = run.rows()
+                - run.retaining(id -> id >= state.files().nextId() || state.retains(id))
+                        .coveredRows()
+                        .asLongStream()
+                        .sum();
+        boolean cheap =
+                effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
+        return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || deadRows * 2 >= run.rows());
+    }
+
+    private List<StoredRun> idleRuns(TableState state) {
+        Index current = state.indexes().get(index.id());
+        return current == null
+                ? List.of()
+                : current.coverage().runs().values().stream()
+                        .filter(stored -> !merging.contains(stored.id()))
+                        .toList();
+    }
+
+    private synchronized boolean claim(List<StoredRun> group) {
+        List<Long> ids = group.stream().map(StoredRun::id).toList();
+        return Collections.disjoint(merging, ids) && merging.addAll(ids);
+    }
+
+    private void mergeClaimed(List<StoredRun> group, Duration patience) {
+        List<Long> ids = group.stream().map(StoredRun::id).toList();
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+            Index current = job.snapshot().indexes().get(index.id());
+            if (current != null && current.coverage().runs().keySet().containsAll(ids)) {
+                List<Run> inputs = group.stream()
+                        .map(stored -> stored.run().retaining(job.snapshot()::retains))
+                        .toList();
+                job.await(job.record(new RunsMerged(job.pin(), index.id(), ids, merge(job, inputs))));
+            }
+        } catch (DamagedObjectException damage) {
+            LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
+            group.stream()
+                    .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
+                    .forEach(stored -> term.record(new RunDiscarded(index.id(), stored.id())));
+        } finally {
+            ids.forEach(merging::remove);
+        }
+    }
+
+    private Run merge(Job job, List<Run> inputs) {
+        if (IndexTasks.coveredRows(inputs) == 0) {
+            return Run.merged(inputs, List.of());
+        }
+        long rows = inputs.stream().mapToLong(Run::rows).sum();
+        TaskGroup tasks = new TaskGroup(rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP);
+        List<Cut> cuts = MergePlan.cuts(
+                index.layout(),
+                inputs,
+                Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
+        List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
+                .map(range -> IndexTasks.merge(job, tasks, index, range))
+                .toList());
+        return Run.merged(inputs, shards.stream().flatMap(List::stream).toList());
+    }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.dispatch.Lane;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.RangeMerge;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.change.PieceSorted;
+import io.tidemark.timeline.change.RangeMerged;
+import io.tidemark.timeline.change.SegmentCut;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
+final class SegmentBackfill {
+    /** Every range reads from every piece, so both are limited. */
+    private static final int MAX_FAN = 512;
+    /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
+    private static final double MERGE_COST = 0.05;
+
+    private record Gap(long fromId, long toId, long rows) {}
+
+    private final Term term;
+    private final Job job;
+    private final IndexSpec index;
+    private final Pacer pacer;
+
+    SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
+        this.term = term;
+        this.job = job;
+        this.index = index;
+        this.pacer = pacer;
+    }
+
+    /** Returns once the last record is submitted. */
+    void run(Segment segment) {
+        merge(segment.cuts() == null ? sortAndCut(segment) : segment);
+    }
+
+    private Segment sortAndCut(Segment segment) {
+        long rows = term.state()
+                .retainedFiles(segment.fromId(), segment.toId())
+                .mapToLong(DataFile::rows)
+                .sum();
+        TaskGroup group = new TaskGroup(Lane.BUILD);
+        List<CompletableFuture<Run>> sorting = new ArrayList<>();
+        for (Gap gap : unsorted(segment, pieceRows(rows))) {
+            pacer.pay(job, gap.rows());
+            sorting.add(job.vital(sort(gap, group).thenApply(run -> {
+                job.record(new PieceSorted(
+                        index.id(), segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), run)));
+                return run;
+            })));
+        }
+        List<Run> pieces = Stream.concat(segment.pieceRuns().stream(), job.awaitAll(sorting).stream())
+                .toList();
+        int ranges = Math.clamp(Math.ceilDiv(rows, term.taskRows(rows)), 1, MAX_FAN);
+        // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
+        TableState cut = term.record(
+                        new SegmentCut(index.id(), segment.fromId(), MergePlan.cuts(index.layout(), pieces, ranges)))
+                .state();
+        return Objects.requireNonNull(
+                cut.index(index.id()).backfill().segments().get(segment.fromId()));
+    }
+
+    /** A throttled build takes small pieces, so that its load and its progress are even. */
+    private long pieceRows(long segmentRows) {
+        long rate = pacer.rowsPerSecond();
+        long wanted = Math.min(term.taskRows(segmentRows), rate == 0 ? Long.MAX_VALUE : Math.ceilDiv(rate, 2));
+        return Math.max(wanted, segmentRows / MAX_FAN);
+    }
+
+    private List<Gap> unsorted(Segment segment, long pieceRows) {
+        List<Gap> gaps = new ArrayList<>();
+        long from = segment.fromId();
+        for (Segment.Piece done : segment.pieces().values()) {
+            divide(from, done.fromId(), pieceRows, gaps);
+            from = done.toId();
+        }
+        divide(from, segment.toId(), pieceRows, gaps);
+        return gaps;
+    }
+
+    private void divide(long fromId, long toId, long pieceRows, List<Gap> gaps) {
+        List<DataFile> files = term.state().retainedFiles(fromId, toId).toList();
+        List<List<DataFile>> groups =
+                Groups.ofRows(files, pieceRows, Math.max(IndexTasks.FILES_PER_TASK, files.size() / MAX_FAN));
+        if (groups.isEmpty() && fromId < toId) {
+            gaps.add(new Gap(fromId, toId, 0));
+        }
+        for (int i = 0; i < groups.size(); i++) {
+            long start = i == 0 ? fromId : groups.get(i).getFirst().id();
+            long end =
+                    i + 1 == groups.size() ? toId : groups.get(i + 1).getFirst().id();
+            gaps.add(new Gap(
+                    start, end, groups.get(i).stream().mapToLong(DataFile::rows).sum()));
+        }
+    }
+
+    /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */
+    private CompletableFuture<Run> sort(Gap gap, TaskGroup group) {
+        List<DataFile> files =
+                term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
+        return IndexTasks.index(job, group, index, files, true).exceptionallyCompose(failure -> {
+            boolean someExpired = files.stream().anyMatch(file -> !term.state().retains(file.id()));
+            return failure.getCause() instanceof DamagedObjectException && someExpired
+                    ? sort(gap, group)
+                    : CompletableFuture.failedFuture(failure);
+        });
+    }
+
+    private void merge(Segment segment) {
+        Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
+        List<RangeMerge> ranges = MergePlan.ranges(segment.pieceRuns(), cuts.points());
+        double costOfRange = MERGE_COST * IndexTasks.coveredRows(segment.pieceRuns()) / ranges.size();
+        TaskGroup group = new TaskGroup(Lane.BUILD);
+        List<CompletableFuture<Void>> merging = new ArrayList<>();
+        for (int number : IntStream.range(0, ranges.size())
+                .filter(i -> !segment.ranges().containsKey(i))
+                .toArray()) {
+            pacer.pay(job, costOfRange);
+            merging.add(job.vital(IndexTasks.merge(job, group, index, ranges.get(number))
+                    .thenAccept(shards -> job.record(
+                            new RangeMerged(index.id(), segment.fromId(), cuts.instant(), number, shards)))));
+        }
+        job.awaitAll(merging);
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Tail;
+import java.time.Duration;
+
+/** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
+public final class TableJobs {
+    private static final Duration TICK = Duration.ofSeconds(1);
+    private static final long SHORTEST_CLEAN_MILLIS = 5000;
+
+    private final Term term;
+    private final Cleanup cleanup;
+    private final Checkpoints checkpoints;
+    private final Rounds compactRounds;
+    private final Rounds cleanRounds;
+
+    public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
+        this.term = term;
+        this.cleanup = new Cleanup(term, indexes);
+        this.checkpoints = new Checkpoints(term, timeline);
+        this.compactRounds = new Rounds(term);
+        this.cleanRounds = new Rounds(term);
+    }
+
+    public void start() {
+        String table = " table " + term.state().name();
+        term.lifetime().repeat("Settling and compacting" + table, TICK, () -> {
+            boolean tailIsLong =
+                    term.state().tail().keyCount() >= term.settings().settleKeys();
+            if (compactRounds.due(Duration.ofMillis(term.settings().upkeepMillis())) || (tailIsLong && unsettled())) {
+                compact(Effort.BACKGROUND);
+            }
+        });
+        term.lifetime().repeat("Cleaning" + table, TICK, () -> {
+            Retention retention = term.state().header().retention();
+            long millis = Math.min(
+                    term.settings().cleanMillis(),
+                    Math.max(SHORTEST_CLEAN_MILLIS, retention.instantSeconds() * 1000 / 2));
+            if (cleanRounds.due(Duration.ofMillis(millis))) {
+                clean(retention, Effort.BACKGROUND);
+            }
+        });
+        term.lifetime().repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
+    }
+
+    /** Settles first, because compaction takes only settled files. */
+    public void compact(Effort effort) {
+        compactRounds.run(() -> {
+            new Settling(term).catchUp(effort);
+            new Compaction(term).round(effort);
+        });
+    }
+
+    public void clean(Retention retention, Effort effort) {
+        cleanRounds.run(() -> {
+            cleanup.round(retention, effort);
+            if (effort != Effort.BACKGROUND) {
+                checkpoints.replaceLog();
+            }
+        });
+    }
+
+    private boolean unsettled() {
+        Tail tail = term.state().tail();
+        return !tail.between(tail.settledThrough(), Long.MAX_VALUE).isEmpty();
+    }
+}

@@ -1,0 +1,2 @@
+/** What a sequencer runs in the background: builds, merges, settling, compaction and cleanup. */
+package io.tidemark.engine.job;

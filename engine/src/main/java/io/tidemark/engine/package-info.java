@@ -1,0 +1,2 @@
+/** What servers and workers share. */
+package io.tidemark.engine;

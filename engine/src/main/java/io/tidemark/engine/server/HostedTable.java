@@ -1,0 +1,167 @@
+package io.tidemark.engine.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.DiscardRun;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.job.ReadPins;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
+final class HostedTable implements TableSource {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
+    private final Host host;
+    private final Scheduler scheduler;
+    private final String id;
+    private final Timeline timeline;
+    private final Succession succession;
+    private final TableReader reader;
+    private final AtomicBoolean started = new AtomicBoolean();
+
+    HostedTable(Host host, String id) {
+        this.host = host;
+        this.scheduler = host.node().scheduler();
+        this.id = id;
+        this.timeline = new Timeline(new TableLog(host.node().store(), id), scheduler);
+        this.succession = new Succession(host, timeline);
+        this.reader = new TableReader(host.node(), this);
+    }
+
+    HostedTable started() {
+        if (started.compareAndSet(false, true)) {
+            AtomicBoolean purged = new AtomicBoolean();
+            host.lifetime().repeatWhile(() -> !purged.get(), "Following table " + id, Succession.PING_INTERVAL, () -> {
+                if (timeline.known().state().header().dropped()) {
+                    purge();
+                    purged.set(true);
+                } else {
+                    succession.watch();
+                }
+            });
+        }
+        return this;
+    }
+
+    Timeline timeline() {
+        return timeline;
+    }
+
+    Succession succession() {
+        return succession;
+    }
+
+    TableReader reader() {
+        return reader;
+    }
+
+    @Override
+    public TableState fresh() {
+        TableState state = timeline.fresh().state();
+        if (state.header().dropped()) {
+            throw Server.noSuchTable(state.name());
+        }
+        return state;
+    }
+
+    @Override
+    public void reportDamagedRun(long indexId, long runId) {
+        execute(new DiscardRun(indexId, runId));
+    }
+
+    @Override
+    public <T> T whilePinned(Function<TableState, T> work) {
+        long pin = execute(new ReadPin.Take());
+        Lifetime holding = new Lifetime(scheduler);
+        holding.repeat("Renewing pin " + pin, ReadPins.LEASE.dividedBy(4), () -> execute(new ReadPin.Renew(pin)));
+        try {
+            return work.apply(fresh());
+        } finally {
+            holding.end();
+            host.lifetime().attempt("Ending pin " + pin, () -> execute(new ReadPin.End(pin)));
+        }
+    }
+
+    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
+    long execute(Command command) {
+        long startNanos = scheduler.nanoTime();
+        BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
+                && host.lifetime().alive();
+        for (int tries = 1; ; tries++) {
+            try {
+                return attempt(command, inTime);
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || !inTime.getAsBoolean()) {
+                    throw e;
+                }
+            }
+            scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
+        }
+    }
+
+    long executeHere(Command command) {
+        return command.run(succession.leadership().orElseThrow(Succession::notLeading));
+    }
+
+    /** Deletes a dropped table's objects. Dropping is final, so any server may do this, and more than once. */
+    void purge() {
+        succession.resign();
+        Head head = timeline.known();
+        ObjectStore store = host.node().store();
+        FileSet files = head.state().files();
+        store.delete(Stream.of(
+                        store.list(head.state().paths().root(), Integer.MAX_VALUE).stream()
+                                .map(ObjectInfo::location),
+                        files.byId().values().stream()
+                                .filter(DataFile::handedOver)
+                                .map(file -> file.source().location()),
+                        files.trash().stream())
+                .flatMap(locations -> locations)
+                .toList());
+        timeline.log()
+                .writeCheckpoint(
+                        new Head(head.slot(), head.token(), head.state().emptied()));
+        timeline.log().trimThrough(head.slot());
+    }
+
+    private long attempt(Command command, BooleanSupplier inTime) {
+        TableState known = timeline.known().state();
+        if (known.header().dropped()) {
+            throw Server.noSuchTable(known.name());
+        }
+        Leader leader = known.leader();
+        boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
+        CompletableFuture<Long> outcome = scheduler.fork(() -> here
+                ? executeHere(command)
+                : new Message.Forward(id, Smile.write(command))
+                        .send(host.node().transport(), leader.url(), command.timeout(), Long.class));
+        // A frozen sequencer never replies, so its successor's fence ends the wait.
+        while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
+            if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "The table's sequencer did not answer in time, so the outcome is unknown");
+            }
+        }
+        return scheduler.await(outcome);
+    }
+}

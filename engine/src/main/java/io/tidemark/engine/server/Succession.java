@@ -1,0 +1,130 @@
+package io.tidemark.engine.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Sequencer;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Leader;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this server tries to become a table's sequencer. That only affects speed: the fence decides who is one.
+ */
+final class Succession {
+    static final Duration PING_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration SILENCE = Duration.ofMillis(1250);
+    /** A single miss may be this server's own pause. */
+    private static final int MISSES = 2;
+
+    private static final int MOST_DOUBLINGS = 4;
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
+    private final Host host;
+    private final Timeline timeline;
+    private volatile @Nullable Leadership leadership;
+    private volatile long ownEpoch = -1;
+    private long watchedEpoch = -1;
+    private long heardNanos;
+    private int misses;
+    // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
+    private int unansweredTakeovers;
+
+    Succession(Host host, Timeline timeline) {
+        this.host = host;
+        this.timeline = timeline;
+    }
+
+    Optional<Leadership> leadership() {
+        return Optional.ofNullable(leadership)
+                .filter(own -> own.term().lifetime().alive());
+    }
+
+    /** The reply to a ping. A sequencer that cannot write is as good as none. */
+    long vouch() {
+        return leadership()
+                .map(own -> own.term().sequencer())
+                .filter(sequencer -> sequencer.stalledFor().compareTo(LONGEST_STALL) < 0)
+                .orElseThrow(Succession::notLeading)
+                .state()
+                .instant();
+    }
+
+    static TidemarkException notLeading() {
+        return ErrorCode.UNAVAILABLE.error("The table is changing its sequencer");
+    }
+
+    void resign() {
+        leadership().ifPresent(own -> own.term().sequencer().close());
+    }
+
+    /** Called again and again by one thread. */
+    void watch() {
+        Leader leader = timeline.known().state().leader();
+        if (leader.epoch() == ownEpoch && leadership().isPresent()) {
+            return;
+        }
+        resign();
+        Scheduler scheduler = host.node().scheduler();
+        if (leader.epoch() != watchedEpoch) {
+            watchedEpoch = leader.epoch();
+            heardNanos = scheduler.nanoTime();
+            misses = 0;
+        }
+        boolean vacant = leader.url().isEmpty() || leader.url().equals(host.url());
+        if (!vacant && ping(leader)) {
+            return;
+        }
+        Head end = timeline.freshAndWhole();
+        Duration patience = SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS));
+        boolean silent = misses >= MISSES && scheduler.since(heardNanos).compareTo(patience) >= 0;
+        if ((vacant || silent)
+                && end.state().leader().equals(leader)
+                && !end.state().header().dropped()) {
+            takeOver(end);
+            unansweredTakeovers += vacant ? 0 : 1;
+        }
+    }
+
+    private boolean ping(Leader leader) {
+        long instant;
+        try {
+            instant = new Message.Ping(timeline.known().state().id())
+                    .send(host.node().transport(), leader.url(), PING_TIMEOUT, Long.class);
+        } catch (TidemarkException silent) {
+            misses++;
+            return false;
+        }
+        heardNanos = host.node().scheduler().nanoTime();
+        misses = 0;
+        unansweredTakeovers = 0;
+        timeline.reach(instant);
+        return true;
+    }
+
+    private void takeOver(Head end) {
+        Scheduler scheduler = host.node().scheduler();
+        Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, end, host.url());
+        ownEpoch = sequencer.state().leader().epoch();
+        leadership = Leadership.begin(
+                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
+                timeline,
+                host.imports());
+        LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
+        if (!host.lifetime().alive()) {
+            resign();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Self-contained work for workers. */
+package io.tidemark.engine.task;
