@@ -21,12 +21,14 @@ locked() {
   ) 9>"$tools/$1.lock"
 }
 
-# install_package NAME PACKAGE: the marker tells a finished install from an interrupted one.
+# install_package NAME PACKAGES: the marker tells a finished install from an interrupted one.
 install_package() {
   [[ -e $tools/$1/.installed ]] && return
   echo "Installing $2 from conda-forge into $tools/$1" >&2
   rm -rf "${tools:?}/$1"
-  micromamba create --yes --quiet --prefix "$tools/$1" --override-channels --channel conda-forge "$2" </dev/null >&2 ||
+  local packages
+  read -ra packages <<<"$2"
+  micromamba create --yes --quiet --prefix "$tools/$1" --override-channels --channel conda-forge "${packages[@]}" </dev/null >&2 ||
     fail "Cannot install $2 from conda-forge."
   touch "$tools/$1/.installed"
 }
