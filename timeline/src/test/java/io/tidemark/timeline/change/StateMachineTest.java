@@ -1,0 +1,160 @@
+package io.tidemark.timeline.change;
+
+import static io.tidemark.timeline.Fixtures.commit;
+import static io.tidemark.timeline.Fixtures.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StateMachineTest {
+    private TableState state = StateMachine.apply(TableState.UNBORN, new TableCreated(Fixtures.HEADER), 0);
+
+    @Test
+    void aRepeatGetsTheFirstInstantAndAPartCommitsOnce() {
+        List<UploadName> upload = List.of(new UploadName(1, "a".repeat(32)));
+        long first = record(commit(new Ledger.Claim("a", upload, List.of()), Map.of()));
+        assertThat(record(commit("a"))).isEqualTo(first);
+        assertThat(state.files().live().files()).isEqualTo(1);
+        assertFails(commit(new Ledger.Claim("b", upload, List.of()), Map.of()), ErrorCode.REFUSED);
+    }
+
+    @Test
+    void aRetryTooOldToJudgeIsExpired() {
+        Committed ofPart =
+                commit(new Ledger.Claim("a", List.of(new UploadName(1, "a".repeat(32))), List.of()), Map.of());
+        Committed ofFile = commit(new Ledger.Claim("b", List.of(), List.of("file:///x")), Map.of());
+        record(ofPart);
+        record(ofFile);
+        record(new Cleaned(1, record(commit("c")), List.of(), List.of()));
+        assertFails(ofPart, ErrorCode.EXPIRED);
+        assertFails(ofFile, ErrorCode.EXPIRED);
+    }
+
+    @Test
+    void theFinalCheckWaitsForTheBackfillAndTheDebt() {
+        record(commit("before"));
+        long index = plan();
+        record(commit(new Ledger.Claim("aware", List.of(), List.of()), Map.of(index, Fixtures.shards("own"))));
+        record(commit("straggler"));
+        assertThat(state.index(index).coverage().debt()).containsExactly(2L);
+        assertFails(new IndexReadied(index), ErrorCode.REFUSED);
+        backfill(index);
+        assertFails(new IndexReadied(index), ErrorCode.REFUSED);
+        record(new FilesCovered(record(new PinTaken(Pin.Kind.INDEX)), index, run(1, 2)));
+        record(new IndexReadied(index));
+
+        assertThat(state.index(index).ready()).isTrue();
+        assertThat(state.index(index).coverage().runs().values().stream()
+                        .flatMapToLong(stored -> Arrays.stream(stored.run().fileIds())))
+                .containsExactlyInAnyOrder(0L, 1L, 2L, Run.DROPPED);
+        record(new IndexFailed(index, "too late"));
+        assertThat(state.index(index).ready()).isTrue();
+    }
+
+    @Test
+    void aRangeFromBeforeAResetIsRefused() {
+        record(commit("before"));
+        long index = plan();
+        record(new BackfillDivided(index, List.of()));
+        long staleCut = sortAndCut(index);
+        record(new SegmentReset(index, 0));
+        assertThat(state.index(index).rowsDone()).isZero();
+        sortAndCut(index);
+        assertFails(new RangeMerged(index, 0, staleCut, 0, Fixtures.shards("stale")), ErrorCode.REFUSED);
+    }
+
+    @Test
+    void theTailKeepsKeysThatARunningCompactionNeeds() {
+        record(commit("a"));
+        long firstRound = settle();
+        long compaction = record(new PinTaken(Pin.Kind.COMPACT));
+        long upsert = record(commit("b"));
+        settle();
+        assertThat(state.tail().commits()).containsOnlyKeys(upsert);
+
+        record(new Compacted(compaction, List.of(0L), firstRound, Fixtures.file("output"), Map.of()));
+        record(new PinEnded(compaction));
+        assertThat(state.file(2).settledThrough()).isEqualTo(firstRound);
+        settle();
+        assertThat(state.tail().commits()).isEmpty();
+        assertThat(state.tail().keyCount()).isZero();
+    }
+
+    @Test
+    void aFenceEndsJobsButNotBuilds() {
+        record(commit("a"));
+        long index = plan();
+        long compaction = record(new PinTaken(Pin.Kind.COMPACT));
+        record(new Fenced("other"));
+        assertFails(new Compacted(compaction, List.of(0L), 0, null, Map.of()), ErrorCode.REFUSED);
+        assertThat(state.pinned(index)).isTrue();
+    }
+
+    @Test
+    void expiringAFileRemovesItsDebt() {
+        long index = plan();
+        record(commit("a"));
+        long settled = settle();
+        long removed =
+                record(new Compacted(record(new PinTaken(Pin.Kind.COMPACT)), List.of(0L), settled, null, Map.of()));
+        assertFails(new Cleaned(removed - 1, 0, List.of(0L), List.of()), ErrorCode.REFUSED);
+        record(new Cleaned(removed, 0, List.of(0L), List.of()));
+        assertThat(state.index(index).coverage().debt()).isEmpty();
+    }
+
+    @Test
+    void aBadPlanChangesNothing() {
+        plan();
+        assertFails(new IndexPlanned("other", "by_postcode", List.of("postcode"), null, 0), ErrorCode.EXISTS);
+        assertFails(new IndexPlanned("other", "x", List.of("absent"), null, 0), ErrorCode.INVALID);
+        assertFails(new IndexPlanned("other", "../x", List.of("id"), null, 0), ErrorCode.INVALID);
+    }
+
+    private long plan() {
+        return record(new IndexPlanned("plan", "by_postcode", List.of("postcode"), null, 0));
+    }
+
+    private void backfill(long index) {
+        record(new BackfillDivided(index, List.of()));
+        record(new RangeMerged(index, 0, sortAndCut(index), 0, Fixtures.shards("merged")));
+    }
+
+    private long sortAndCut(long index) {
+        record(new PieceSorted(index, 0, new Segment.Piece(0, 1, run(0))));
+        return record(new SegmentCut(index, 0, List.of()));
+    }
+
+    private long settle() {
+        long pin = record(new PinTaken(Pin.Kind.SETTLE));
+        record(new Settled(pin, pin));
+        record(new PinEnded(pin));
+        return pin;
+    }
+
+    private long record(Change change) {
+        if (StateMachine.decide(state, change) instanceof Verdict.AlreadyDone done) {
+            return done.instant();
+        }
+        state = StateMachine.apply(state, change, 0);
+        return state.instant();
+    }
+
+    private void assertFails(Change change, ErrorCode code) {
+        assertThatThrownBy(() -> StateMachine.decide(state, change))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+}

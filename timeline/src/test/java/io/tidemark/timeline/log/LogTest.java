@@ -1,0 +1,143 @@
+package io.tidemark.timeline.log;
+
+import static io.tidemark.timeline.Fixtures.commit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.change.BackfillDivided;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.PieceSorted;
+import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LogTest {
+    private static final String SLOT_3 = "log/t1/slots/0000000000000003";
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+
+    @BeforeEach
+    void createTable() {
+        new TableLog(store, "t1").create(Fixtures.HEADER, 0);
+    }
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void aBatchIsDecidedAgainstItsOwnEarlierRecords() {
+        Sequencer sequencer = lead(store);
+        CompletableFuture<Outcome> first = sequencer.submit(commit("a"), Duration.ofHours(1));
+        assertThat(record(sequencer, commit("a")))
+                .isEqualTo(scheduler.await(first).instant());
+        assertThat(follower(store).fresh().state().files().live().files()).isEqualTo(1);
+    }
+
+    @Test
+    void aPutWhoseReplyIsLostIsRecognised() {
+        Set<String> tried = ConcurrentHashMap.newKeySet();
+        Sequencer sequencer = lead(new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                boolean won = inner.putIfAbsent(location, bytes);
+                if (tried.add(location)) {
+                    throw ErrorCode.UNAVAILABLE.error("timed out");
+                }
+                return won;
+            }
+        });
+        assertThat(record(sequencer, commit("a")))
+                .isEqualTo(3)
+                .isEqualTo(follower(store).fresh().state().instant());
+    }
+
+    @Test
+    void aFencedSequencerThatWinsADeletedSlotAcknowledgesNothing() {
+        Timeline lagging = follower(store);
+        Sequencer paused = lead(store);
+        lagging.fresh();
+        record(lead(store), commit("kept"));
+        trimToTheEnd();
+
+        assertThatThrownBy(() -> record(paused, commit("lost"))).hasMessageContaining("unknown");
+        assertThat(store.stat(SLOT_3)).isPresent();
+        assertThat(lagging.fresh()
+                        .state()
+                        .retainedFiles()
+                        .map(file -> file.source().location()))
+                .containsExactly("kept");
+    }
+
+    @Test
+    void aCheckpointHoldsTheWholeState() {
+        Sequencer sequencer = lead(store);
+        record(sequencer, commit("a"));
+        long index = record(sequencer, new IndexPlanned("plan", "by_id", List.of("id"), null, 5));
+        record(sequencer, commit("straggler"));
+        record(sequencer, new BackfillDivided(index, List.of()));
+        record(sequencer, new PieceSorted(index, 0, new Segment.Piece(0, 1, Fixtures.run(0))));
+        record(sequencer, new PinTaken(Pin.Kind.SETTLE));
+        trimToTheEnd();
+
+        TableState loaded = follower(store).fresh().state();
+        assertThat(Smile.write(loaded)).isEqualTo(Smile.write(sequencer.state()));
+        assertThat(record(lead(store), commit("a"))).isEqualTo(3);
+    }
+
+    @Test
+    void aLostOrCorruptSlotIsNamed() {
+        Sequencer sequencer = lead(store);
+        record(sequencer, commit("a"));
+        record(sequencer, commit("b"));
+        byte[] bytes = store.get(SLOT_3);
+        store.delete(List.of(SLOT_3));
+        assertThatThrownBy(() -> follower(store).fresh())
+                .isInstanceOf(DamagedObjectException.class)
+                .hasMessageContaining(SLOT_3);
+        bytes[bytes.length / 2] ^= 1;
+        store.put(SLOT_3, bytes);
+        assertThatThrownBy(() -> follower(store).fresh())
+                .hasMessageContaining(SLOT_3)
+                .hasMessageContaining("checksum");
+    }
+
+    private void trimToTheEnd() {
+        Timeline timeline = follower(store);
+        Head end = timeline.fresh();
+        timeline.log().writeCheckpoint(end);
+        timeline.log().trimThrough(end.slot());
+    }
+
+    private Timeline follower(ObjectStore view) {
+        return new Timeline(new TableLog(view, "t1"), scheduler);
+    }
+
+    private Sequencer lead(ObjectStore view) {
+        Timeline timeline = follower(view);
+        return Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server");
+    }
+
+    private long record(Sequencer sequencer, Change change) {
+        return scheduler.await(sequencer.submit(change, Duration.ZERO)).instant();
+    }
+}
