@@ -7,7 +7,9 @@ import io.tidemark.format.key.KeyRange;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,11 @@ public final class RunReader {
     /** Takes the address of a row. */
     public interface HitConsumer {
         void accept(long fileId, int position);
+
+        /** Lets the reader skip those blocks of a frequent key that name only unwanted files. It may change meanwhile. */
+        default boolean wants(long fileId) {
+            return true;
+        }
     }
 
     /** Takes an entry, with its key as a {@link KeyHash} in both layouts. */
@@ -65,19 +72,26 @@ public final class RunReader {
                 layout,
                 run,
                 Span.of(layout, ranges),
+                hits::wants,
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
     }
 
     /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */
     public int scan(Layout layout, Run run, EntryConsumer entries) {
+        return scan(layout, run, Cut.START, null, entries);
+    }
+
+    /** The same, from one cut up to another or to the end. */
+    public int scan(Layout layout, Run run, Cut from, @Nullable Cut to, EntryConsumer entries) {
         return visit(
                 layout,
                 run,
-                List.of(Span.ALL),
+                List.of(new Span(from, to)),
+                fileId -> true,
                 (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
     }
 
-    private int visit(Layout layout, Run run, List<Span> spans, Visitor visitor) {
+    private int visit(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
         List<Shard> shards = new ArrayList<>();
         for (Shard shard : run.shards()) {
             int span = firstEndingAfter(spans, shard.first());
@@ -85,7 +99,7 @@ public final class RunReader {
                 shards.add(shard);
             }
         }
-        Walk walk = new Walk(layout, run, spans, visitor);
+        Walk walk = new Walk(layout, run, spans, wanted, visitor);
         for (List<Shard> someShards : batches(shards)) {
             List<Stretch> stretches = new ArrayList<>();
             scheduler
@@ -94,7 +108,11 @@ public final class RunReader {
                             PARALLEL_READS,
                             shard -> ShardReader.open(store, cache, limits, layout, shard.address()))
                     .forEach(shard -> plan(shard, spans, stretches));
-            for (List<Stretch> some : batches(stretches)) {
+            for (List<Stretch> planned : batches(stretches)) {
+                List<Stretch> some = planned.stream()
+                        .map(walk::narrowed)
+                        .filter(stretch -> stretch.from() < stretch.to())
+                        .toList();
                 int parallelism =
                         some.stream().allMatch(stretch -> stretch.shard().inMemory()) ? 1 : PARALLEL_READS;
                 List<ShardReader.Chunk> chunks = scheduler.map(some, parallelism, this::read);
@@ -161,16 +179,50 @@ public final class RunReader {
     private final class Walk {
         private final Run run;
         private final List<Span> spans;
+        private final LongPredicate wanted;
         private final Visitor visitor;
         private final Block block;
         private int @Nullable [] fileStarts;
         private int blocks;
 
-        Walk(Layout layout, Run run, List<Span> spans, Visitor visitor) {
+        Walk(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
+            this.wanted = wanted;
             this.run = run;
             this.spans = spans;
             this.visitor = visitor;
             this.block = Block.of(layout);
+        }
+
+        /** The stretch less the unwanted blocks at its ends. */
+        Stretch narrowed(Stretch stretch) {
+            Directory directory = stretch.shard().directory();
+            int from = stretch.from();
+            int to = stretch.to();
+            while (from < to && !mayBeWanted(directory, from)) {
+                from++;
+            }
+            while (from < to && !mayBeWanted(directory, to - 1)) {
+                to--;
+            }
+            return new Stretch(stretch.shard(), from, to);
+        }
+
+        private boolean mayBeWanted(Directory directory, int index) {
+            Cut floor = directory.floor(index);
+            Cut ceiling = directory.floor(index + 1);
+            if (!Arrays.equals(floor.key(), ceiling.key())) {
+                return true;
+            }
+            int[] starts = fileStarts();
+            int files = starts.length - 1;
+            for (int file = Search.lastAtMost(starts, files, floor.ordinal());
+                    file < files && starts[file] <= ceiling.ordinal();
+                    file++) {
+                if (run.fileIds()[file] != Run.DROPPED && wanted.test(run.fileIds()[file])) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         void through(Stretch stretch, ShardReader.Chunk chunk) {
@@ -180,7 +232,7 @@ public final class RunReader {
                 int first = firstEndingAfter(spans, shard.directory().floor(index));
                 int end = Search.first(
                         first, spans.size(), span -> spans.get(span).from().compareTo(ceiling) > 0);
-                if (first < end) {
+                if (first < end && mayBeWanted(shard.directory(), index)) {
                     blocks++;
                     shard.decode(
                             chunk,

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries from one cut up to another, or to the end. */
 record Span(Cut from, @Nullable Cut to) {
-    static final Span ALL = new Span(Cut.START, null);
-
     /** The spans that hold the ranges' entries: ascending, and with no entry in two of them. */
     static List<Span> of(Layout layout, List<KeyRange> ranges) {
         List<Span> spans = new ArrayList<>(ranges.size());

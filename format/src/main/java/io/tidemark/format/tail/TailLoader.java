@@ -4,7 +4,7 @@ import io.tidemark.core.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds a {@link Tail} from the hashes in commits' key sets. */
+/** Builds a {@link TailIndex} from the hashes in commits' key sets. */
 public final class TailLoader {
     private static final int PARALLEL_SEGMENTS = 4;
     private static final int PARALLEL_READS = 48;
@@ -18,8 +18,8 @@ public final class TailLoader {
     }
 
     /** Parts must be in write order. */
-    public Tail load(List<PartKeys> parts) {
-        return new Tail(segments(parts), null);
+    public TailIndex load(List<PartKeys> parts) {
+        return new TailIndex(segments(parts), null);
     }
 
     List<TailSegment> segments(List<PartKeys> parts) {

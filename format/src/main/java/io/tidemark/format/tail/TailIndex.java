@@ -7,25 +7,25 @@ import org.jspecify.annotations.Nullable;
  * An immutable index from key hash to the writes of consecutive commits, at about 8.5 bytes a key. What it finds is
  * only a candidate, until the real key in the commit's key set has confirmed it.
  */
-public final class Tail {
-    public static final Tail EMPTY = new Tail(List.of(), null);
+public final class TailIndex {
+    public static final TailIndex EMPTY = new TailIndex(List.of(), null);
 
     private final List<TailSegment> segments;
     private final @Nullable HashFilter filter;
 
-    Tail(List<TailSegment> segments, @Nullable HashFilter filter) {
+    TailIndex(List<TailSegment> segments, @Nullable HashFilter filter) {
         this.segments = List.copyOf(segments);
         this.filter = filter;
     }
 
     /** The same tail with 2 more bytes a key, which turn most misses into one memory access. For bulk probing. */
-    public Tail withFilter() {
+    public TailIndex withFilter() {
         if (filter != null) {
             return this;
         }
         HashFilter all = TailSegment.newFilter(keys());
         segments.forEach(segment -> segment.addTo(all));
-        return new Tail(segments, all);
+        return new TailIndex(segments, all);
     }
 
     public boolean mayContain(long hash) {

@@ -1,0 +1,68 @@
+package io.tidemark.engine.live;
+
+import io.tidemark.format.tail.TailEntry;
+import io.tidemark.format.tail.TailHit;
+import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.tail.WriteOrder;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Rows of one file, checked against the tail. See {@link Liveness}. */
+public final class FileCheck {
+    private final DataFile file;
+    private final TailSearch search;
+    private final WriteOrder settled;
+    private final List<TailHit> hits = new ArrayList<>();
+    private int[] hitPositions = new int[0];
+    private DeletionVector superseded = DeletionVector.EMPTY;
+
+    FileCheck(DataFile file, TailSearch search) {
+        this.file = file;
+        this.search = search;
+        this.settled = WriteOrder.endOf(file.settledThrough());
+    }
+
+    /** Gives the record key of a row. Positions must ascend. */
+    public void offer(int position, byte[] bytes, int start, int end) {
+        // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
+        boolean fresh = file.settledThrough() == file.addedAt() - 1;
+        TailHit hit = search.first(
+                bytes, start, end, fresh ? new WriteOrder(file.addedAt(), file.part(), position) : settled);
+        if (hit != null) {
+            if (hits.size() == hitPositions.length) {
+                hitPositions = Arrays.copyOf(hitPositions, 2 * hits.size() + 2);
+            }
+            hitPositions[hits.size()] = position;
+            hits.add(hit);
+        }
+    }
+
+    /** The offered rows that a write supersedes, as of the last {@link Liveness#confirm}. */
+    public DeletionVector superseded() {
+        return superseded;
+    }
+
+    List<TailHit> pendingHits() {
+        return hits;
+    }
+
+    void keepConfirmed() {
+        int[] positions = new int[hits.size()];
+        long[] instants = new long[hits.size()];
+        int count = 0;
+        for (int i = 0; i < hits.size(); i++) {
+            Optional<TailEntry> write = hits.get(i).write();
+            if (write.isPresent()) {
+                positions[count] = hitPositions[i];
+                instants[count++] = write.get().part().instant();
+            }
+        }
+        superseded =
+                superseded.union(DeletionVector.of(Arrays.copyOf(positions, count), Arrays.copyOf(instants, count)));
+        hits.clear();
+    }
+}

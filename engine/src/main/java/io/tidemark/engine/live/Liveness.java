@@ -1,0 +1,113 @@
+package io.tidemark.engine.live;
+
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.TailIndex;
+import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The one rule for which rows are live at an instant, shared by scans, lookups and settling. A row of a file that is
+ * in the table is live unless the file's vector kills it by then, or its key is written again after the file's
+ * settled instant and after the row itself.
+ */
+public final class Liveness {
+    private static final int PARALLEL_FILES = 8;
+    /** Hits wait to be confirmed together, at about 150 bytes each. This bounds them in a group of files. */
+    private static final int GROUP_ROWS = 1 << 19;
+
+    private final Readers readers;
+    private final List<Column> keyColumns;
+    private final TailIndex tail;
+    private final TailSearch search;
+    private final long lastWrite;
+
+    /** {@code lastWrite} is the last commit of the tail that counts, or 0 if none does. */
+    public Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, long lastWrite) {
+        this.readers = readers;
+        this.keyColumns = keyColumns;
+        this.tail = tail;
+        this.search = new TailSearch(tail, lastWrite, readers.keySets(), readers.scheduler());
+        this.lastWrite = lastWrite;
+    }
+
+    /** The same rule, made faster for checking this many rows if that is worth its set-up. */
+    public Liveness forRows(long rows) {
+        return rows > tail.keys() / 8 ? new Liveness(readers, keyColumns, tail.withFilter(), lastWrite) : this;
+    }
+
+    public TailSearch search() {
+        return search;
+    }
+
+    /** Whether the file's vector alone cannot tell which of its rows are live. */
+    public boolean unsettled(DataFile file) {
+        return file.settledThrough() < lastWrite;
+    }
+
+    /** Starts checking rows of one file against the tail. */
+    public FileCheck check(DataFile file) {
+        return new FileCheck(file, search);
+    }
+
+    /** Confirms the hits of several checks together, which takes fewer reads than one by one. */
+    public void confirm(List<FileCheck> checks) {
+        search.confirm(
+                checks.stream().flatMap(check -> check.pendingHits().stream()).toList());
+        checks.forEach(FileCheck::keepConfirmed);
+    }
+
+    /** Each file's stored vector, united with what the tail supersedes. Reads the key columns of unsettled files. */
+    public List<DeletionVector> vectors(List<DataFile> files) {
+        List<DeletionVector> stored = readers.scheduler().map(files, PARALLEL_FILES, readers::vector);
+        List<DeletionVector> superseded = superseded(files);
+        return IntStream.range(0, files.size())
+                .mapToObj(i -> stored.get(i).union(superseded.get(i)))
+                .toList();
+    }
+
+    /** The rows of each file that the tail supersedes, whether or not they were dead already. */
+    public List<DeletionVector> superseded(List<DataFile> files) {
+        List<DeletionVector> found = new ArrayList<>();
+        for (List<DataFile> group : groups(files)) {
+            List<FileCheck> checks = readers.scheduler().map(group, PARALLEL_FILES, this::checkAllRows);
+            confirm(checks);
+            checks.forEach(check -> found.add(check.superseded()));
+        }
+        return found;
+    }
+
+    /** Divides files, in order, into groups that are best checked together. */
+    public static List<List<DataFile>> groups(List<DataFile> files) {
+        List<List<DataFile>> groups = new ArrayList<>();
+        long room = -1;
+        for (DataFile file : files) {
+            if (file.rows() > room) {
+                groups.add(new ArrayList<>());
+                room = GROUP_ROWS;
+            }
+            groups.getLast().add(file);
+            room -= file.rows();
+        }
+        return groups;
+    }
+
+    private FileCheck checkAllRows(DataFile file) {
+        FileCheck check = check(file);
+        if (unsettled(file)) {
+            int[] position = {0};
+            readers.parquet().open(file.source()).readKeys(keyColumns, keys -> {
+                for (int i = 0; i < keys.count(); i++) {
+                    check.offer(position[0]++, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+                }
+                if (check.pendingHits().size() > GROUP_ROWS) {
+                    confirm(List.of(check));
+                }
+            });
+        }
+        return check;
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.tail.TailEntry;
+import io.tidemark.format.tail.TailHit;
+import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.tail.WriteOrder;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
+final class CandidateFinder {
+    private static final int PARALLEL_READS = 32;
+
+    private final TableView view;
+    private final Index index;
+    private final ReadTrace trace;
+    private final List<Long> fromTail = new ArrayList<>();
+    private final KeyRanges remaining;
+
+    CandidateFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
+        this.view = view;
+        this.index = index;
+        this.trace = trace;
+        this.remaining = view.isRecordKey(index.spec()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
+    }
+
+    void fill(AddressWindow window) {
+        fromTail.forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
+        if (remaining.ranges().isEmpty()) {
+            return;
+        }
+        for (StoredRun run : index.coverage().runs().values()) {
+            search(run, window);
+        }
+        List<DataFile> debt = index.coverage().debt().stream()
+                .map(view::file)
+                .filter(Objects::nonNull)
+                .toList();
+        view.readers().scheduler().map(debt, PARALLEL_READS, file -> scan(file, window));
+    }
+
+    /**
+     * The last write of a record key supersedes all its other rows. So where the tail has that write, no run is needed,
+     * however many versions the key has had. Returns the keys that are left.
+     */
+    private KeyRanges answerFromTail(KeyRanges keys) {
+        TailSearch search = view.liveness().search();
+        WriteOrder settled = WriteOrder.endOf(TableView.settledInstant(view.state()));
+        List<@Nullable TailHit> hits = new ArrayList<>();
+        keys.ranges().forEach(key -> hits.add(search.last(key.from(), settled)));
+        search.confirm(hits.stream().filter(Objects::nonNull).toList());
+        List<KeyRange> left = new ArrayList<>();
+        for (int i = 0; i < hits.size(); i++) {
+            if (!(hits.get(i) instanceof TailHit hit
+                    && hit.write().filter(this::takeWrite).isPresent())) {
+                left.add(keys.ranges().get(i));
+            }
+        }
+        int answered = hits.size() - left.size();
+        if (answered > 0) {
+            trace.readIndex(
+                    answered, () -> "The tail has the last write of " + answered + " of " + hits.size() + " keys");
+        }
+        return new KeyRanges(left);
+    }
+
+    /** Returns false if the row may have moved to another file. */
+    private boolean takeWrite(TailEntry write) {
+        DataFile file = view.fileOf(write.part());
+        if (file == null) {
+            // A file that was added inside the retention cannot have expired, so such a write was a delete.
+            return write.part().instant() >= view.state().horizon();
+        }
+        if (!file.visibleAt(view.instant())) {
+            return false;
+        }
+        fromTail.add(Address.of(file.id(), write.position()));
+        return true;
+    }
+
+    private void search(StoredRun stored, AddressWindow window) {
+        long reads = view.readers().runs().find(index.spec().layout(), stored.run(), remaining.ranges(), window);
+        trace.readIndex(
+                reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
+    }
+
+    private DataFile scan(DataFile file, AddressWindow window) {
+        if (window.wants(file.id())) {
+            trace.scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
+            int[] position = {0};
+            view.readers().parquet().open(file.source()).readKeys(index.spec().columns(), keys -> {
+                for (int i = 0; i < keys.count(); i++, position[0]++) {
+                    if (remaining.contains(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1])) {
+                        window.accept(file.id(), position[0]);
+                    }
+                }
+            });
+        }
+        return file;
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.core.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the rows of a series of reads, and runs the next few while the caller takes rows from one. The first runs on
+ * the caller's thread, so a point lookup starts no other.
+ */
+final class ReadAhead extends PullIterator<Row> {
+    interface Reads {
+        /** The next read, or null if there is none. With {@code early}, null may also mean "not worth starting yet". */
+        @Nullable
+        Supplier<Iterator<Row>> next(boolean early);
+    }
+
+    private final Scheduler scheduler;
+    private final int depth;
+    private final Reads reads;
+    private final Deque<CompletableFuture<Iterator<Row>>> running = new ArrayDeque<>();
+    private Iterator<Row> current = Collections.emptyIterator();
+
+    ReadAhead(Scheduler scheduler, int depth, Reads reads) {
+        this.scheduler = scheduler;
+        this.depth = depth;
+        this.reads = reads;
+    }
+
+    @Override
+    @Nullable
+    Row pull() {
+        while (!current.hasNext()) {
+            if (running.isEmpty()) {
+                Supplier<Iterator<Row>> read = reads.next(false);
+                if (read == null) {
+                    return null;
+                }
+                current = read.get();
+            } else {
+                current = scheduler.await(running.removeFirst());
+            }
+            startMore();
+        }
+        return current.next();
+    }
+
+    private void startMore() {
+        while (running.size() < depth) {
+            Supplier<Iterator<Row>> read = reads.next(true);
+            if (read == null) {
+                return;
+            }
+            running.addLast(scheduler.fork(read));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.engine.live.FileCheck;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns candidates into rows. It drops the dead ones, and those that only share a hash with what was asked for. */
+final class RowFetcher {
+    private static final int PARALLEL_FILES = 32;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Candidates(DataFile file, int[] positions) {}
+
+    private record Fetched(List<Row> rows, FileCheck check) {}
+
+    private final TableView view;
+    private final KeyRanges ranges;
+    private final ReadTrace trace;
+    private final int wantedColumns;
+    /** The wanted columns, and then any that only the checks need. */
+    private final List<Column> settledColumns;
+
+    private final List<Column> unsettledColumns;
+    private final List<Column> hashedColumns;
+    private final List<Column> keyColumns;
+
+    RowFetcher(TableView view, IndexSpec index, KeyRanges ranges, List<Column> wanted, ReadTrace trace) {
+        this.view = view;
+        this.ranges = ranges;
+        this.trace = trace;
+        this.wantedColumns = wanted.size();
+        this.hashedColumns = index.layout() == Layout.HASH ? index.columns() : List.of();
+        this.keyColumns = view.state().schema().keyColumns();
+        this.settledColumns = union(wanted, hashedColumns);
+        this.unsettledColumns = union(settledColumns, keyColumns);
+    }
+
+    /** Addresses must ascend, and name files that are in the table. */
+    List<Row> fetch(long[] addresses) {
+        List<Fetched> fetched = view.readers().scheduler().map(byFile(addresses), PARALLEL_FILES, this::fetch);
+        view.liveness().confirm(fetched.stream().map(Fetched::check).toList());
+        List<Row> live = new ArrayList<>();
+        for (Fetched ofFile : fetched) {
+            for (Row row : ofFile.rows()) {
+                if (!ofFile.check().superseded().kills(Address.position(row.address()), view.instant())) {
+                    live.add(row);
+                }
+            }
+        }
+        return live;
+    }
+
+    private List<Candidates> byFile(long[] addresses) {
+        List<Candidates> files = new ArrayList<>();
+        for (int first = 0, end = 0; first < addresses.length; first = end) {
+            long fileId = Address.fileId(addresses[first]);
+            while (end < addresses.length && Address.fileId(addresses[end]) == fileId) {
+                end++;
+            }
+            int[] positions = Arrays.stream(addresses, first, end)
+                    .mapToInt(Address::position)
+                    .toArray();
+            files.add(new Candidates(Objects.requireNonNull(view.file(fileId)), positions));
+        }
+        return files;
+    }
+
+    private Fetched fetch(Candidates candidates) {
+        DataFile file = candidates.file();
+        DeletionVector vector = view.readers().vector(file);
+        int[] positions = Arrays.stream(candidates.positions())
+                .filter(position -> !vector.kills(position, view.instant()))
+                .toArray();
+        boolean unsettled = view.liveness().unsettled(file);
+        List<Column> columns = unsettled ? unsettledColumns : settledColumns;
+        List<Object[]> values = read(file, columns, positions);
+        @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
+        @Nullable KeyBatch keys = unsettled ? keysOf(values, columns, keyColumns) : null;
+        Fetched fetched = new Fetched(new ArrayList<>(), view.liveness().check(file));
+        for (int i = 0; i < positions.length; i++) {
+            if (hashed == null || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1])) {
+                if (keys != null) {
+                    fetched.check().offer(positions[i], keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+                }
+                fetched.rows()
+                        .add(new Row(Address.of(file.id(), positions[i]), Arrays.copyOf(values.get(i), wantedColumns)));
+            }
+        }
+        return fetched;
+    }
+
+    private List<Object[]> read(DataFile file, List<Column> columns, int[] positions) {
+        if (columns.isEmpty() || positions.length == 0) {
+            return Collections.nCopies(positions.length, new Object[0]);
+        }
+        trace.fetchedRows(() -> "Fetched " + positions.length + " candidates from "
+                + file.source().location());
+        return view.readers().parquet().open(file.source()).fetch(columns, positions);
+    }
+
+    private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, List<Column> keyColumns) {
+        KeyBatchBuilder keys = new KeyBatchBuilder(rowColumns, keyColumns);
+        rows.forEach(keys::add);
+        return keys.batch();
+    }
+
+    private static List<Column> union(List<Column> first, List<Column> second) {
+        List<Column> all = new ArrayList<>(first);
+        for (Column column : second) {
+            if (all.stream().noneMatch(other -> other.id() == column.id())) {
+                all.add(column);
+            }
+        }
+        return all;
+    }
+}

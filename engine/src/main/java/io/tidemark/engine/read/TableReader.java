@@ -1,0 +1,173 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.live.Liveness;
+import io.tidemark.engine.live.Readers;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Answers the reads of one table at any retained instant. It holds the table's tail, so a server keeps one. */
+public final class TableReader {
+    private final Readers readers;
+    private final TableSource source;
+    private final Recovery recovery;
+    private final RollingTail tail;
+
+    public TableReader(NodeContext context, TableSource source) {
+        this.readers = Readers.of(context);
+        this.source = source;
+        this.recovery = new Recovery(source);
+        this.tail = new RollingTail(readers.tailLoader(), context.scheduler());
+    }
+
+    public Answer scan(ReadOptions options) {
+        TableState state = source.fresh();
+        PageToken start = start(state, options, state.id().hashCode());
+        List<Column> columns = columns(state.schema(), options);
+        ReadTrace trace = new ReadTrace(options.explain());
+        ResumingRows.Query query =
+                (now, after) -> Scan.rows(view(now, start.instant()), columns, after, options.limit(), trace);
+        return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
+    }
+
+    /** {@code condition} is given the index's columns. */
+    public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        TableState state = source.fresh();
+        IndexSpec index = ready(state.index(indexName)).spec();
+        KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
+        PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()));
+        List<Column> columns = columns(state.schema(), options);
+        ReadTrace trace = new ReadTrace(options.explain());
+        ResumingRows.Query query = (now, after) -> {
+            TableView view = view(now, start.instant());
+            CandidateFinder finder = new CandidateFinder(view, ready(now.index(index.id())), ranges, trace);
+            RowFetcher fetcher = new RowFetcher(view, index, ranges, columns, trace);
+            return Lookup.rows(view, finder, fetcher, after, options.limit());
+        };
+        return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
+    }
+
+    /** Counts the rows that {@link #lookup} would return. */
+    public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        ReadOptions addresses =
+                new ReadOptions(options.at(), null, options.limit(), options.after(), true, options.explain());
+        try (Answer answer = lookup(indexName, condition, addresses)) {
+            long count = 0;
+            for (; answer.hasNext(); answer.next()) {
+                count++;
+            }
+            return new Count(answer.instant(), count, answer.stats(), answer.explain());
+        }
+    }
+
+    /** The files at an instant that hold a live match, in id order. */
+    public List<DataFile> filesWithMatches(String indexName, Function<List<Column>, Condition> condition, long at) {
+        Set<Long> ids = new TreeSet<>();
+        try (Answer answer =
+                lookup(indexName, condition, ReadOptions.LATEST.withAt(at).withAddresses())) {
+            answer.forEachRemaining(address -> ids.add((Long) address[0]));
+        }
+        TableState state = source.fresh();
+        state.checkReadable(at);
+        return ids.stream().map(id -> Objects.requireNonNull(state.file(id))).toList();
+    }
+
+    /** By file id, the positions that are dead at an instant. The files must be in the table then. */
+    public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
+        return recovering(source.fresh(), at, view -> deadPositions(view, files));
+    }
+
+    /** Compares a whole index with the data at an instant, or at the latest one. */
+    public Verification verify(String indexName, @Nullable Long at) {
+        return source.whilePinned(state -> {
+            long indexId = ready(state.index(indexName)).id();
+            return recovering(
+                    state,
+                    at == null ? state.instant() : at,
+                    view -> new Verifier(view, ready(view.state().index(indexId))).verify());
+        });
+    }
+
+    /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */
+    private <T> T recovering(TableState first, long at, Function<TableView, T> work) {
+        TableState state = first;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return work.apply(view(state, at));
+            } catch (DamagedObjectException damage) {
+                if (attempt == ResumingRows.MAX_ATTEMPTS) {
+                    throw damage;
+                }
+                state = recovery.after(damage, state, at);
+            }
+        }
+    }
+
+    private static Map<Long, RoaringBitmap> deadPositions(TableView view, List<DataFile> asked) {
+        List<DataFile> files = asked.stream()
+                .map(file -> Objects.requireNonNull(view.file(file.id()), "The file is not in the table"))
+                .toList();
+        Liveness liveness =
+                view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
+        Map<Long, RoaringBitmap> dead = new TreeMap<>();
+        for (List<DataFile> group : Liveness.groups(files)) {
+            List<DeletionVector> vectors = liveness.vectors(group);
+            for (int i = 0; i < group.size(); i++) {
+                dead.put(group.get(i).id(), vectors.get(i).deadAt(view.instant()));
+            }
+        }
+        return dead;
+    }
+
+    private TableView view(TableState state, long instant) {
+        return TableView.of(readers, tail, state, instant);
+    }
+
+    private static Index ready(Index index) {
+        if (!index.ready()) {
+            throw ErrorCode.NOT_READY.error("Cannot use the index '" + index.name() + "': "
+                    + (index.building() ? "it is still building" : "it has failed: " + index.reason()));
+        }
+        return index;
+    }
+
+    private static PageToken start(TableState state, ReadOptions options, int query) {
+        Long at = options.at();
+        PageToken start = options.after() instanceof String page
+                ? PageToken.parse(page)
+                : new PageToken(at == null ? state.instant() : at, Address.BEFORE_ALL, query);
+        if (start.query() != query || (at != null && at != start.instant())) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid \"after\": it continues another table, index, condition or instant. Repeat the first request with it.");
+        }
+        state.checkReadable(start.instant());
+        return start;
+    }
+
+    private static List<Column> columns(Schema schema, ReadOptions options) {
+        List<String> names = options.columns();
+        if (options.addresses()) {
+            return List.of();
+        }
+        return names == null
+                ? schema.columns()
+                : names.stream().map(schema::column).toList();
+    }
+}

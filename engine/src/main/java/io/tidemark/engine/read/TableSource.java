@@ -1,0 +1,18 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.timeline.state.TableState;
+import java.util.function.Function;
+
+/** What a reader needs from the server that follows its table. */
+public interface TableSource {
+    /** A state that has every commit that was acknowledged before this call. */
+    TableState fresh();
+
+    /** Asks for the run to be discarded, so that its files are indexed again. */
+    void reportDamagedRun(long indexId, long runId);
+
+    /** Does long work on a fresh state, and keeps cleanup away from what that state names, where it can. */
+    default <T> T whilePinned(Function<TableState, T> work) {
+        return work.apply(fresh());
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.engine.read;
+
+import io.tidemark.engine.live.Liveness;
+import io.tidemark.engine.live.Readers;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.PartKeys;
+import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.TailIndex;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
+record TableView(Readers readers, TableState state, long instant, Liveness liveness) {
+    static TableView of(Readers readers, RollingTail rolling, TableState state, long instant) {
+        state.checkReadable(instant);
+        Long lastCommit = state.tail().commits().floorKey(instant);
+        long lastWrite = lastCommit == null ? 0 : lastCommit;
+        TailIndex tail = rolling.covering(
+                settledInstant(state),
+                lastWrite,
+                (after, through) -> Readers.partsOf(state.tail().between(after, through)));
+        return new TableView(
+                readers, state, instant, new Liveness(readers, state.schema().keyColumns(), tail, lastWrite));
+    }
+
+    /** The state's tail has every commit after this instant, and none before. */
+    static long settledInstant(TableState state) {
+        return state.tail().commits().isEmpty()
+                ? state.instant()
+                : state.tail().commits().firstKey() - 1;
+    }
+
+    /** Whether the index encodes its keys just as commits do. */
+    boolean isRecordKey(IndexSpec index) {
+        return index.columns().stream()
+                .map(Column::id)
+                .toList()
+                .equals(state.schema().key());
+    }
+
+    /** Null unless the file is in the table at this instant. */
+    @Nullable
+    DataFile file(long id) {
+        DataFile file = state.file(id);
+        return file != null && file.visibleAt(instant) ? file : null;
+    }
+
+    /** The files in the table at this instant, in id order. */
+    Stream<DataFile> filesFrom(long fileId) {
+        return state.retainedFiles(fileId, Long.MAX_VALUE).filter(file -> file.visibleAt(instant));
+    }
+
+    /** The file that a part of a commit added, even if it has been removed since. Null for deletes, or once expired. */
+    @Nullable
+    DataFile fileOf(PartKeys part) {
+        // Ids ascend with the instant and the part.
+        NavigableMap<Long, DataFile> files = state.files().byId();
+        long low = 0;
+        long high = state.files().nextId() - 1;
+        while (low <= high) {
+            long middle = (low + high) >>> 1;
+            Map.Entry<Long, DataFile> next = files.ceilingEntry(middle);
+            int order = next == null ? 1 : compare(next.getValue(), part);
+            if (order > 0) {
+                high = middle - 1;
+            } else if (order < 0) {
+                low = Objects.requireNonNull(next).getKey() + 1;
+            } else {
+                return state.file(Objects.requireNonNull(next).getKey());
+            }
+        }
+        return null;
+    }
+
+    private static int compare(DataFile file, PartKeys part) {
+        return file.addedAt() != part.instant()
+                ? Long.compare(file.addedAt(), part.instant())
+                : Integer.compare(file.part(), part.part());
+    }
+}

@@ -1,0 +1,2 @@
+/** Scans, lookups and verification at any retained instant. */
+package io.tidemark.engine.read;

@@ -1,0 +1,84 @@
+package io.tidemark.engine.upkeep;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.live.Readers;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.Upload;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/** Rewrites files as one, without the rows that their vectors kill. */
+public final class Compactor {
+    /** Small files are opened ahead, because their time goes to waiting for the store. */
+    private static final long READ_AHEAD_BYTES = 32 << 20;
+
+    private static final int READ_AHEAD_FILES = 8;
+
+    private record Input(DeletionVector vector, Iterator<Object[]> rows) {}
+
+    private final NodeContext context;
+    private final Readers readers;
+
+    public Compactor(NodeContext context) {
+        this.context = context;
+        this.readers = Readers.of(context);
+    }
+
+    /** The files must be settled through one instant, and so is the result. Writes nothing if no row is left. */
+    public Optional<ParquetSource> rewrite(Schema schema, List<DataFile> files, String location) {
+        List<DataFile> inputs = files.stream().filter(Compactor::hasLiveRows).toList();
+        if (inputs.isEmpty()) {
+            return Optional.empty();
+        }
+        try (Upload upload = context.store().upload(location)) {
+            ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
+            for (int first = 0, end; first < inputs.size(); first = end) {
+                end = endOfReadAhead(inputs, first);
+                context.scheduler()
+                        .map(inputs.subList(first, end), READ_AHEAD_FILES, file -> open(schema, file))
+                        .forEach(input -> copyLiveRows(input, writer));
+            }
+            ParquetSource written = writer.finish(location);
+            upload.finish();
+            return Optional.of(written);
+        }
+    }
+
+    private static boolean hasLiveRows(DataFile file) {
+        return file.rows() > (file.vector() instanceof VectorRef vector ? vector.deadRows() : 0);
+    }
+
+    private static int endOfReadAhead(List<DataFile> files, int first) {
+        int end = first + 1;
+        long bytes = files.get(first).source().size();
+        while (end < Math.min(files.size(), first + READ_AHEAD_FILES)) {
+            bytes += files.get(end).source().size();
+            if (bytes > READ_AHEAD_BYTES) {
+                break;
+            }
+            end++;
+        }
+        return end;
+    }
+
+    private Input open(Schema schema, DataFile file) {
+        Iterator<Object[]> rows = readers.parquet().open(file.source()).rows(schema.columns());
+        // Asking makes the reader fetch its first rows.
+        return new Input(readers.vector(file), rows.hasNext() ? rows : Collections.emptyIterator());
+    }
+
+    private static void copyLiveRows(Input input, ParquetWriter writer) {
+        for (int position = 0; input.rows().hasNext(); position++) {
+            Object[] row = input.rows().next();
+            if (!input.vector().kills(position, Long.MAX_VALUE)) {
+                writer.write(row);
+            }
+        }
+    }
+}

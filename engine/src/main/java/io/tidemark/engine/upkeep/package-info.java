@@ -1,0 +1,2 @@
+/** The work of settling and compaction. */
+package io.tidemark.engine.upkeep;

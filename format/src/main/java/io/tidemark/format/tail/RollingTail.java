@@ -1,0 +1,167 @@
+package io.tidemark.format.tail;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's tail of one table. It reads each commit once, merges segments so that a probe visits about as many as
+ * the logarithm of the commits, and lets go of what has been settled.
+ */
+public final class RollingTail {
+    /** Settled writes stay this long, for readers that took their table state just before the settling. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
+
+    /** The parts of the commits in {@code (after, through]}, in write order. */
+    public interface Commits {
+        List<PartKeys> between(long after, long through);
+    }
+
+    private record Held(TailIndex tail, long after, long through) {}
+
+    private record Floor(long instant, long seenAtNanos) {}
+
+    private final TailLoader loader;
+    private final Scheduler scheduler;
+    private final AtomicReference<Held> held = new AtomicReference<>(new Held(TailIndex.EMPTY, -1, -1));
+    private final AtomicReference<@Nullable CompletableFuture<?>> extending = new AtomicReference<>();
+    private final AtomicBoolean merging = new AtomicBoolean();
+    private volatile Floor floor = new Floor(-1, 0);
+
+    public RollingTail(TailLoader loader, Scheduler scheduler) {
+        this.loader = loader;
+        this.scheduler = scheduler;
+    }
+
+    /** A tail with at least the commits in {@code (settled, through]}. */
+    public TailIndex covering(long settled, long through, Commits commits) {
+        release(settled);
+        if (through <= settled) {
+            return TailIndex.EMPTY;
+        }
+        while (true) {
+            Held now = held();
+            if (now.after() > settled) {
+                return loader.load(commits.between(settled, through));
+            }
+            if (now.through() >= through) {
+                return now.tail();
+            }
+            CompletableFuture<?> mine = new CompletableFuture<>();
+            CompletableFuture<?> theirs = extending.compareAndExchange(null, mine);
+            if (theirs != null) {
+                scheduler.await(theirs);
+                continue;
+            }
+            try {
+                extend(settled, through, commits);
+            } finally {
+                extending.set(null);
+                mine.complete(null);
+            }
+            merge();
+        }
+    }
+
+    public TailIndex current() {
+        return held().tail();
+    }
+
+    private Held held() {
+        return Objects.requireNonNull(held.get());
+    }
+
+    private void extend(long settled, long through, Commits commits) {
+        long had = held().through();
+        if (had >= through) {
+            return;
+        }
+        List<TailSegment> added = loader.segments(commits.between(Math.max(had, settled), through));
+        held.updateAndGet(now -> {
+            List<TailSegment> segments =
+                    new ArrayList<>(had < settled ? List.of() : now.tail().segments());
+            segments.addAll(added);
+            return new Held(
+                    new TailIndex(segments, null),
+                    had < settled ? Math.max(settled, now.after()) : now.after(),
+                    through);
+        });
+    }
+
+    private void release(long settled) {
+        Floor seen = floor;
+        if (seen.instant() > held().after()) {
+            if (scheduler.since(seen.seenAtNanos()).compareTo(GRACE) >= 0) {
+                held.updateAndGet(now -> withoutSettled(now, seen.instant()));
+            }
+        } else if (settled > seen.instant()) {
+            floor = new Floor(settled, scheduler.nanoTime());
+        }
+    }
+
+    private static Held withoutSettled(Held now, long settled) {
+        List<TailSegment> kept = now.tail().segments().stream()
+                .filter(segment -> segment.last().instant() > settled)
+                .toList();
+        return new Held(new TailIndex(kept, null), Math.max(now.after(), settled), now.through());
+    }
+
+    private void merge() {
+        if (merging.compareAndSet(false, true)) {
+            mergeAll(false);
+        }
+    }
+
+    private void mergeAll(boolean inBackground) {
+        boolean handedOver = false;
+        try {
+            for (List<TailSegment> pair = nextPair(); !pair.isEmpty(); pair = nextPair()) {
+                if (!inBackground && pair.get(0).size() + pair.get(1).size() > MAX_KEYS_TO_MERGE_INLINE) {
+                    scheduler.start(() -> mergeAll(true));
+                    handedOver = true;
+                    return;
+                }
+                replace(pair, pair.get(0).merge(pair.get(1)));
+            }
+        } finally {
+            if (!handedOver) {
+                merging.set(false);
+            }
+        }
+    }
+
+    /** The latest neighbours of which the earlier is less than twice as large, or nothing. */
+    private List<TailSegment> nextPair() {
+        List<TailSegment> segments = current().segments();
+        for (int i = segments.size() - 2; i >= 0; i--) {
+            int earlier = segments.get(i).size();
+            int later = segments.get(i + 1).size();
+            if (earlier < 2 * later && earlier + later <= TailSegment.MAX_KEYS) {
+                return segments.subList(i, i + 2);
+            }
+        }
+        return List.of();
+    }
+
+    private void replace(List<TailSegment> pair, TailSegment merged) {
+        held.updateAndGet(now -> {
+            List<TailSegment> segments = new ArrayList<>(now.tail().segments());
+            int at = Collections.indexOfSubList(segments, pair);
+            if (at < 0) {
+                return now;
+            }
+            segments.set(at, merged);
+            segments.remove(at + 1);
+            return new Held(new TailIndex(segments, null), now.after(), now.through());
+        });
+    }
+}

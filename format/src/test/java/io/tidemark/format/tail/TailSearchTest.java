@@ -1,0 +1,170 @@
+package io.tidemark.format.tail;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TailSearchTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final MemoryStore store = new MemoryStore();
+    private final KeySetReader keySets = new KeySetReader(store, new ReadCache(scheduler, 1 << 20));
+    private final TailLoader loader = new TailLoader(keySets, scheduler);
+    private final List<PartKeys> parts = new ArrayList<>();
+    private final Map<String, TreeSet<WriteOrder>> model = new HashMap<>();
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void aRollingTailFindsTheSameWritesAsAModel() {
+        Random random = new Random(1);
+        RollingTail rolling = new RollingTail(loader, scheduler);
+        for (long instant = 1; instant <= 200; instant++) {
+            for (int part = 0; part < 1 + instant % 2; part++) {
+                write(
+                        instant,
+                        part,
+                        IntStream.range(0, random.nextInt(700))
+                                .mapToObj(i -> randomKey(random))
+                                .toList());
+            }
+            long settled = instant / 50 * 40;
+            long through = random.nextLong(settled, instant + 1);
+            TailIndex tail = rolling.covering(
+                    settled,
+                    through,
+                    (after, end) -> parts.stream()
+                            .filter(part -> part.instant() > after && part.instant() <= end)
+                            .toList());
+            for (int probe = 0; probe < 50; probe++) {
+                WriteOrder after = new WriteOrder(
+                        random.nextLong(settled + 1, instant + 2), random.nextInt(2), random.nextInt(700));
+                check(probe == 0 ? tail.withFilter() : tail, randomKey(random), after, through);
+            }
+        }
+    }
+
+    @Test
+    void keysThatOnlyShareAHashDoNotSupersedeEachOther() {
+        List<String> pair = collidingKeys();
+        write(1, 0, List.of(pair.get(0), pair.get(1)));
+        write(2, 0, List.of(pair.get(1), pair.get(1)));
+        write(3, 0, List.of(pair.get(0)));
+        TailIndex tail = loader.load(parts);
+        for (String key : pair) {
+            for (long after = 0; after <= 3; after++) {
+                for (long through = 1; through <= 3; through++) {
+                    check(tail, key, WriteOrder.endOf(after), through);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPartLargerThanASegmentIsSplit() {
+        KeySetBuilder builder = new KeySetBuilder();
+        for (int i = 0; i < TailSegment.MAX_KEYS + 10; i++) {
+            builder.add(new KeyBatch(
+                    ByteBuffer.allocate(4).putInt(i % TailSegment.MAX_KEYS).array(), new int[] {0, 4}, 1));
+        }
+        TailIndex tail = loader.load(List.of(new PartKeys(1, 0, put("big", builder))));
+        TailEntry again = tail.first(KeyHash.of(new byte[] {0, 0, 0, 5}), new WriteOrder(1, 0, 5), WriteOrder.endOf(1));
+        assertThat(again.position()).isEqualTo(TailSegment.MAX_KEYS + 5);
+    }
+
+    @Test
+    void everyChangedByteOfAKeySetIsNoticed() {
+        write(1, 0, IntStream.range(0, 300).mapToObj(i -> "k" + i).toList());
+        KeysRef whole = parts.get(0).keys();
+        for (int i = 0; i < whole.slice().length(); i++) {
+            byte[] bytes = store.get(whole.slice().location()).clone();
+            bytes[i] ^= 4;
+            store.put("changed-" + i, bytes);
+            KeysRef changed = new KeysRef(new Slice("changed-" + i, 0, bytes.length), whole.count());
+            assertThatThrownBy(() -> {
+                        keySets.hashes(changed);
+                        keySets.keys(changed, new int[] {0, 299});
+                    })
+                    .isInstanceOf(DamagedObjectException.class)
+                    .hasMessageContaining("changed-" + i);
+        }
+    }
+
+    private void check(TailIndex tail, String text, WriteOrder after, long through) {
+        byte[] key = text.getBytes(UTF_8);
+        TailSearch search = new TailSearch(tail, through, keySets, scheduler);
+        List<WriteOrder> expected = model.getOrDefault(text, new TreeSet<>()).tailSet(after, false).stream()
+                .filter(write -> write.instant() <= through)
+                .toList();
+        assertThat(confirmed(search, search.first(key, 0, key.length, after)))
+                .isEqualTo(expected.stream().findFirst());
+        assertThat(confirmed(search, search.last(key, after)))
+                .isEqualTo(expected.stream().max(Comparator.naturalOrder()));
+    }
+
+    private static Optional<WriteOrder> confirmed(TailSearch search, TailHit hit) {
+        if (hit == null) {
+            return Optional.empty();
+        }
+        search.confirm(List.of(hit));
+        return hit.write().map(TailEntry::order);
+    }
+
+    private static String randomKey(Random random) {
+        return "key-" + random.nextInt(1 << random.nextInt(16));
+    }
+
+    /** Two keys that the tail cannot tell apart, found by the birthday bound. */
+    private static List<String> collidingKeys() {
+        int indexBits = 22;
+        long[] hashed = LongStream.range(0, 1 << indexBits)
+                .map(i -> TailSegment.keptBits(KeyHash.of(("c" + i).getBytes(UTF_8))) << indexBits | i)
+                .sorted()
+                .toArray();
+        int second = IntStream.range(1, hashed.length)
+                .filter(i -> hashed[i] >> indexBits == hashed[i - 1] >> indexBits)
+                .findFirst()
+                .orElseThrow();
+        return List.of("c" + hashed[second - 1] % (1 << indexBits), "c" + hashed[second] % (1 << indexBits));
+    }
+
+    private void write(long instant, int part, List<String> keys) {
+        KeySetBuilder builder = new KeySetBuilder();
+        for (String key : keys) {
+            model.computeIfAbsent(key, unused -> new TreeSet<>()).add(new WriteOrder(instant, part, builder.count()));
+            byte[] bytes = key.getBytes(UTF_8);
+            builder.add(new KeyBatch(bytes, new int[] {0, bytes.length}, 1));
+        }
+        parts.add(new PartKeys(instant, part, put(instant + "-" + part, builder)));
+    }
+
+    private KeysRef put(String location, KeySetBuilder builder) {
+        byte[] bytes = builder.finish();
+        store.put(location, bytes);
+        return new KeysRef(new Slice(location, 0, bytes.length), builder.count());
+    }
+}
