@@ -3,7 +3,7 @@
 ## Bulk puts sign a checksum, not the body
 
 Over plain HTTP the SDK insists on signing the body: it copies it into chunks and hashes each with SHA-256, and the store
-hashes it again. It has no setting against that. `ChecksummedPayloadScheme` signs the headers alone, with a CRC32C of the
+hashes it again. We know of no setting against that. `ChecksummedPayloadScheme` signs the headers alone, with a CRC32C of the
 body among them. Conditional puts still take the SDK's way, so `StoreTimings` compares the two on 16 MiB objects
 ([hardware and command](../docs/stores.md#cost-of-a-call); the first of these three runs had the default heap):
 
