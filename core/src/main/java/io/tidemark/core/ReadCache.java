@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One memory budget for everything decoded from immutable objects. Concurrent misses share one load. */
 public final class ReadCache {
@@ -52,6 +53,13 @@ public final class ReadCache {
         } finally {
             loading.remove(key);
         }
+    }
+
+    /** For callers that gather their misses into one read. */
+    @SuppressWarnings("unchecked")
+    public <T> @Nullable T ifPresent(Object key) {
+        Weighed cached = values.getIfPresent(key);
+        return cached == null ? null : (T) cached.value();
     }
 
     public long usedBytes() {

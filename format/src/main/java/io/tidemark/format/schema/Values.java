@@ -123,7 +123,7 @@ public final class Values {
         return text.length() <= SHOWN_CHARACTERS ? text : text.substring(0, SHOWN_CHARACTERS) + "...";
     }
 
-    private static Class<?> javaClass(Type type) {
+    public static Class<?> javaClass(Type type) {
         if (type instanceof Type.Primitive primitive) {
             return switch (primitive) {
                 case STRING -> String.class;

@@ -1,0 +1,139 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.footer.Footer;
+import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.read.OpenFile;
+import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Types;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.parquet.format.FileMetaData;
+
+/** Inspects and opens the Parquet files of a store. */
+public final class ParquetFiles {
+    private record FooterKey(String location, long size, int checksum) {}
+
+    private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata) {}
+
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final ReadCache cache;
+
+    public ParquetFiles(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cache = cache;
+    }
+
+    /** Takes a file in place, by its footer alone and by column name. Throws {@code invalid} if it does not fit. */
+    public ParquetSource inspect(String location, Schema schema) {
+        return asInput(location, () -> {
+            Inspected file = inspectForeign(location, Binding.BY_NAME);
+            List<String> extra = checkFit(file, schema).unusedFields();
+            if (!extra.isEmpty()) {
+                throw new DamagedObjectException(
+                        location,
+                        "the table has no column '" + String.join("', '", extra)
+                                + "'. Add it to the table, or write the file without it.");
+            }
+            return file.source();
+        });
+    }
+
+    /** As {@link #inspect(String, Schema)}, for files of another table: fields that match no column are ignored. */
+    public ParquetSource inspect(String location, Schema schema, Binding binding) {
+        return asInput(location, () -> {
+            Inspected file = inspectForeign(location, binding);
+            checkFit(file, schema);
+            return file.source();
+        });
+    }
+
+    /** Describes a file that a {@link ParquetWriter} wrote. */
+    public ParquetSource inspectOwn(String location, long size) {
+        return inspect(new StoredFile(store, location, null), size, Binding.BY_FIELD_ID)
+                .source();
+    }
+
+    /** Columns for a table that holds this file. All are optional, since the next file may have nulls. */
+    public List<ColumnDefinition> columnsOf(String location) {
+        return fieldsOf(location).stream()
+                .map(field -> new ColumnDefinition(field.name(), Types.name(field.type()), false))
+                .toList();
+    }
+
+    /** Whether every top-level field has an id. */
+    public boolean hasFieldIds(String location) {
+        return fieldsOf(location).stream().allMatch(field -> field.id() != null);
+    }
+
+    public ParquetReader open(ParquetSource source) {
+        StoredFile file = new StoredFile(store, source.location(), source.etag());
+        Footer footer = cache.get(
+                new FooterKey(source.location(), source.size(), source.footerChecksum()),
+                () -> readFooter(file, source),
+                Footer::sizeInBytes);
+        return new ParquetReader(
+                new OpenFile(file, source.footerChecksum(), footer, scheduler, cache), source.binding());
+    }
+
+    private List<FileField> fieldsOf(String location) {
+        return asInput(
+                location,
+                () -> inspectForeign(location, Binding.BY_NAME)
+                        .footer()
+                        .schema()
+                        .fields());
+    }
+
+    private static Footer readFooter(StoredFile file, ParquetSource source) {
+        long start = source.size() - source.footerLength();
+        Trailer trailer = new Trailer(source.location(), start, file.read(start, source.size()));
+        if (trailer.checksum() != source.footerChecksum()) {
+            throw new DamagedObjectException(source.location(), "its footer is not the one that was committed");
+        }
+        return Footer.of(trailer, trailer.decode());
+    }
+
+    private Inspected inspectForeign(String location, Binding binding) {
+        ObjectInfo info = store.stat(location).orElseThrow(() -> new MissingObjectException(location));
+        return inspect(new StoredFile(store, location, info.etag()), info.size(), binding);
+    }
+
+    private static Inspected inspect(StoredFile file, long size, Binding binding) {
+        Trailer trailer = Trailer.find(file, size);
+        FileMetaData metadata = trailer.decode();
+        Footer footer = Footer.of(trailer, metadata);
+        ParquetSource source = new ParquetSource(
+                file.location(), size, file.etag(), trailer.bytes().length, trailer.checksum(), footer.rows(), binding);
+        return new Inspected(source, footer, metadata);
+    }
+
+    private static Projection checkFit(Inspected file, Schema schema) {
+        String location = file.source().location();
+        Projection projection =
+                new Projection(location, file.footer().schema(), file.source().binding(), schema.columns());
+        StatisticsCheck.check(location, file.metadata(), projection);
+        return projection;
+    }
+
+    /** A flaw in a file that is only being offered is the caller's mistake, not damage to a table. */
+    private static <T> T asInput(String location, Supplier<T> inspection) {
+        try {
+            return inspection.get();
+        } catch (DamagedObjectException e) {
+            throw ErrorCode.INVALID.error("Cannot use " + location + ": " + e.problem(), e);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.parquet.read.OpenFile;
+import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.parquet.read.RowFetch;
+import io.tidemark.format.parquet.read.RowScan;
+import io.tidemark.format.schema.Column;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads a table's columns from one file. Safe to share. Damage gives a {@link DamagedObjectException}. */
+public final class ParquetReader {
+    private final OpenFile file;
+    private final Binding binding;
+
+    ParquetReader(OpenFile file, Binding binding) {
+        this.file = file;
+        this.binding = binding;
+    }
+
+    /** Gives every row's key, in order, reading only these columns. A batch lasts until the consumer returns. */
+    public void readKeys(List<Column> columns, Consumer<KeyBatch> consumer) {
+        new KeyScan(file, project(KeyEncoder.flat(columns)), columns).run(consumer);
+    }
+
+    /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */
+    public Iterator<Object[]> rows(List<Column> columns) {
+        return new RowScan(file, project(columns));
+    }
+
+    /** One row for each position, reading only the pages that hold them. */
+    public List<Object[]> fetch(List<Column> columns, int[] ascendingPositions) {
+        return new RowFetch(file, project(columns)).fetch(ascendingPositions);
+    }
+
+    private Projection project(List<Column> columns) {
+        return new Projection(file.stored().location(), file.footer().schema(), binding, columns);
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.footer.FileSchema;
+import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.write.FileWriter;
+import io.tidemark.format.parquet.write.GroupWriter;
+import io.tidemark.format.parquet.write.StoredTypes;
+import io.tidemark.format.schema.Column;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows as plain Parquet, in small pages so that one row is cheap to fetch. Holds one row group in memory.
+ * After an error the writer refuses all calls, so a file never has half a row. It does not close the stream.
+ */
+public final class ParquetWriter {
+    private static final long GROUP_BYTES = 64 << 20;
+    private static final int GROUP_ROWS = 1 << 20;
+
+    private final List<Column> columns;
+    private final List<SchemaElement> elements;
+    private final FileSchema schema;
+    private final FileWriter file;
+    private @Nullable GroupWriter group;
+    private int rows;
+    private boolean usable = true;
+
+    public ParquetWriter(List<Column> columns, OutputStream out) {
+        if (columns.isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot write Parquet with no columns");
+        }
+        this.columns = List.copyOf(columns);
+        this.elements = StoredTypes.elements(columns);
+        this.schema = new FileSchema(elements);
+        this.file = new FileWriter(out);
+    }
+
+    /** Keeps no reference to the row or its values. */
+    public void write(@Nullable Object[] row) {
+        begin();
+        if (row.length != columns.size()) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid row: it has " + row.length + " values for " + columns.size() + " columns");
+        }
+        if (rows == Integer.MAX_VALUE) {
+            throw ErrorCode.TOO_LARGE.error("Cannot write more than " + rows + " rows to one file");
+        }
+        if (group == null) {
+            group = new GroupWriter(columns, elements, schema);
+        }
+        group.write(row);
+        rows++;
+        if (group.rows() == GROUP_ROWS || group.sizeInBytes() >= GROUP_BYTES) {
+            endGroup();
+        }
+        usable = true;
+    }
+
+    /** @param location where the caller stores the bytes */
+    public ParquetSource finish(String location) {
+        begin();
+        endGroup();
+        try {
+            Trailer trailer = file.finish(location, elements);
+            int length = trailer.bytes().length;
+            return new ParquetSource(
+                    location, trailer.start() + length, null, length, trailer.checksum(), rows, Binding.BY_FIELD_ID);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void begin() {
+        if (!usable) {
+            throw new IllegalStateException("This Parquet writer has finished or failed");
+        }
+        usable = false;
+    }
+
+    private void endGroup() {
+        try {
+            if (group != null) {
+                group.finish(file);
+                group = null;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

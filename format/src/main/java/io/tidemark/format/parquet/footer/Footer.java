@@ -1,0 +1,55 @@
+package io.tidemark.format.parquet.footer;
+
+import io.tidemark.core.DamagedObjectException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+
+/** What reading needs from a file's metadata, checked, and small enough to cache. */
+public record Footer(FileSchema schema, List<Group> groups, int rows) {
+    private static final int BYTES_PER_LEAF = 400;
+    private static final int BYTES_PER_CHUNK = 88;
+
+    public static Footer of(Trailer trailer, FileMetaData metadata) {
+        try {
+            FileSchema schema = new FileSchema(metadata.getSchema());
+            List<Group> groups = new ArrayList<>();
+            int rows = 0;
+            for (RowGroup group : metadata.getRow_groups()) {
+                if (group.getNum_rows() < 0 || group.getNum_rows() > Integer.MAX_VALUE - rows) {
+                    throw new IllegalArgumentException("it must have at most " + Integer.MAX_VALUE + " rows");
+                }
+                if (group.getNum_rows() > 0) {
+                    groups.add(group(group, rows, schema.leaves(), trailer.start()));
+                    rows += (int) group.getNum_rows();
+                }
+            }
+            // Early versions of parquet-rs left the total at 0.
+            if (metadata.getNum_rows() != rows && metadata.getNum_rows() != 0) {
+                throw new IllegalArgumentException("its row groups do not add up to its row count");
+            }
+            return new Footer(schema, groups, rows);
+        } catch (RuntimeException e) {
+            throw new DamagedObjectException(
+                    trailer.location(), "its Parquet footer is unusable: " + e.getMessage(), e);
+        }
+    }
+
+    public long sizeInBytes() {
+        return schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK);
+    }
+
+    private static Group group(RowGroup group, int firstRow, List<Leaf> leaves, long dataEnd) {
+        if (group.getColumnsSize() != leaves.size()) {
+            throw new IllegalArgumentException("a row group has other columns than the schema");
+        }
+        int rows = (int) group.getNum_rows();
+        return new Group(
+                firstRow,
+                rows,
+                leaves.stream()
+                        .map(leaf -> Chunk.of(group.getColumns().get(leaf.index()), leaf, rows, dataEnd))
+                        .toList());
+    }
+}

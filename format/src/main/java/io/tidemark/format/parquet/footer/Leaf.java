@@ -1,0 +1,22 @@
+package io.tidemark.format.parquet.footer;
+
+import java.util.List;
+
+/**
+ * One stored column of a file.
+ *
+ * @param index its place in each row group
+ * @param width the bytes of one decoded value, or 0 if each has its own length
+ */
+public record Leaf(
+        int index,
+        List<String> path,
+        Physical physical,
+        int width,
+        Meaning meaning,
+        int maxDefinition,
+        int maxRepetition) {
+    public String name() {
+        return String.join(".", path);
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.format.parquet.footer;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+
+/**
+ * The last bytes of a file, still encoded.
+ *
+ * <pre>file = "PAR1" pages offset-indexes trailer;  trailer = metadata length:u32le "PAR1"</pre>
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Trailer(String location, long start, byte[] bytes) {
+    static final int MAGIC_BYTES = 4;
+    private static final int END_BYTES = Integer.BYTES + MAGIC_BYTES;
+    private static final int FIRST_READ_BYTES = 32 << 10;
+    private static final int MAX_METADATA_BYTES = 256 << 20;
+
+    public static byte[] magic() {
+        return "PAR1".getBytes(StandardCharsets.US_ASCII);
+    }
+
+    public static Trailer encode(String location, long start, FileMetaData metadata) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(1024);
+        Util.writeFileMetaData(metadata, out);
+        out.write(ByteBuffer.allocate(END_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(out.size())
+                .put(magic())
+                .array());
+        return new Trailer(location, start, out.toByteArray());
+    }
+
+    /** Finds the trailer of a file that is met for the first time, usually with one read. */
+    public static Trailer find(StoredFile file, long size) {
+        if (size < MAGIC_BYTES + END_BYTES) {
+            throw new DamagedObjectException(file.location(), "it is too short to be Parquet");
+        }
+        byte[] tail = file.read(Math.max(0, size - FIRST_READ_BYTES), size);
+        if (!Arrays.equals(tail, tail.length - MAGIC_BYTES, tail.length, magic(), 0, MAGIC_BYTES)) {
+            throw new DamagedObjectException(
+                    file.location(), "it does not end with PAR1, so it is truncated, encrypted or not Parquet");
+        }
+        int metadataBytes = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - END_BYTES);
+        if (metadataBytes <= 0 || metadataBytes > Math.min(MAX_METADATA_BYTES, size - MAGIC_BYTES - END_BYTES)) {
+            throw new DamagedObjectException(file.location(), "its footer cannot be " + metadataBytes + " bytes long");
+        }
+        int length = metadataBytes + END_BYTES;
+        byte[] bytes = length <= tail.length
+                ? Arrays.copyOfRange(tail, tail.length - length, tail.length)
+                : file.read(size - length, size);
+        return new Trailer(file.location(), size - length, bytes);
+    }
+
+    public int checksum() {
+        return Envelope.checksum(bytes, 0, bytes.length);
+    }
+
+    public FileMetaData decode() {
+        try {
+            // The limit stops a damaged count from allocating more than the bytes could hold.
+            return Util.readFileMetaData(new ByteArrayInputStream(bytes), bytes.length);
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            throw new DamagedObjectException(location, "its Parquet footer cannot be decoded", e);
+        }
+    }
+}

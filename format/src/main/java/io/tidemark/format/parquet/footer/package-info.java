@@ -1,0 +1,2 @@
+/** A file's schema, and where its chunks lie. */
+package io.tidemark.format.parquet.footer;

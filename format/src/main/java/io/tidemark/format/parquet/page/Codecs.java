@@ -1,0 +1,112 @@
+package io.tidemark.format.parquet.page;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
+import org.xerial.snappy.Snappy;
+
+/** Page compression. */
+public final class Codecs {
+    private static final int ZSTD_LEVEL = 1;
+    // A zstd context costs more to make than a small page does to code, and threads come and go, so they are pooled.
+    private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+    private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+    private Codecs() {}
+
+    public static int zstdBound(int length) {
+        return Math.toIntExact(Zstd.compressBound(length));
+    }
+
+    /** Returns the compressed length. */
+    public static int compressZstd(byte[] source, int start, int length, byte[] target, int targetOffset) {
+        ZstdCompressCtx context =
+                Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+        try {
+            return context.compressByteArray(target, targetOffset, target.length - targetOffset, source, start, length);
+        } finally {
+            COMPRESSORS.add(context);
+        }
+    }
+
+    /** Fills {@code target[0, size)}, or throws. */
+    static void decompress(CompressionCodec codec, ByteBuffer source, byte[] target, int size) throws IOException {
+        byte[] bytes = source.array();
+        int start = source.position();
+        int length = source.remaining();
+        int produced = switch (codec) {
+            case ZSTD -> zstd(bytes, start, length, target, size);
+            // Snappy's native code trusts the length in its input.
+            case SNAPPY ->
+                Snappy.uncompressedLength(bytes, start, length) == size
+                        ? Snappy.uncompress(bytes, start, length, target, 0)
+                        : -1;
+            case GZIP ->
+                drain(new GZIPInputStream(new ByteArrayInputStream(bytes, start, length), 1 << 13), target, size);
+            case BROTLI -> drain(new BrotliInputStream(new ByteArrayInputStream(bytes, start, length)), target, size);
+            case LZ4_RAW -> lz4(bytes, start, length, target, 0, size);
+            case LZ4 -> legacyLz4(source, target, size);
+            case UNCOMPRESSED, LZO -> throw new IllegalArgumentException("there is no decompressor for " + codec);
+        };
+        if (produced != size) {
+            throw new IOException("it does not decompress to its stated size");
+        }
+    }
+
+    private static int zstd(byte[] bytes, int start, int length, byte[] target, int size) {
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+        try {
+            return context.decompressByteArray(target, 0, size, bytes, start, length);
+        } finally {
+            DECOMPRESSORS.add(context);
+        }
+    }
+
+    private static int drain(InputStream stream, byte[] target, int size) throws IOException {
+        try (stream) {
+            int produced = stream.readNBytes(target, 0, size);
+            // Reading to the end makes gzip check its own checksum.
+            return stream.read() < 0 ? produced : -1;
+        }
+    }
+
+    private static int lz4(byte[] bytes, int start, int length, byte[] target, int offset, int size) {
+        return LZ4Factory.safeInstance().safeDecompressor().decompress(bytes, start, length, target, offset, size);
+    }
+
+    /** Under this one name, Java writers used Hadoop's frames and old C++ writers a bare block. */
+    private static int legacyLz4(ByteBuffer source, byte[] target, int size) {
+        ByteBuffer frames = source.duplicate().order(ByteOrder.BIG_ENDIAN);
+        int produced = 0;
+        try {
+            while (frames.hasRemaining()) {
+                int blockEnd = produced + frames.getInt();
+                while (produced < blockEnd) {
+                    int length = frames.getInt();
+                    int start = frames.position();
+                    frames.position(start + length);
+                    produced += lz4(frames.array(), start, length, target, produced, size - produced);
+                }
+            }
+        } catch (LZ4Exception
+                | IllegalArgumentException
+                | IndexOutOfBoundsException
+                | java.nio.BufferUnderflowException e) {
+            produced = -1;
+        }
+        return produced == size ? size : lz4(source.array(), source.position(), source.remaining(), target, 0, size);
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.format.parquet.page;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded data page: a pair of levels for each entry, and a value for each entry that is not null. One instance is
+ * refilled for page after page, so its arrays are allocated once.
+ */
+public final class Page {
+    private static final int[] NO_INTS = {};
+
+    final PlainValues plain = new PlainValues();
+    byte[] decompressed = {};
+    int[] repetitions = NO_INTS;
+    int[] definitions = NO_INTS;
+    int[] ids = NO_INTS;
+
+    @Nullable
+    PlainValues dictionary;
+
+    boolean repeats;
+    int maxDefinition;
+    int count;
+    int valueCount;
+    int rowsStarted;
+
+    public int count() {
+        return count;
+    }
+
+    public int repetition(int entry) {
+        return repeats ? repetitions[entry] : 0;
+    }
+
+    public int definition(int entry) {
+        return valueCount == count ? maxDefinition : definitions[entry];
+    }
+
+    public boolean hasValue(int entry) {
+        return valueCount == count || definitions[entry] == maxDefinition;
+    }
+
+    public boolean usesDictionary() {
+        return dictionary != null;
+    }
+
+    /** The chunk's dictionary, or the page's own values. */
+    public PlainValues values() {
+        return dictionary != null ? dictionary : plain;
+    }
+
+    /** Where in {@link #values} the page's n-th value is. */
+    public int slot(int value) {
+        return dictionary != null ? ids[value] : value;
+    }
+
+    int rowsStarted() {
+        return rowsStarted;
+    }
+
+    static int[] atLeast(int[] array, int length) {
+        return array.length >= length ? array : new int[withHeadroom(length)];
+    }
+
+    /** Pages of a column differ a little in size. */
+    static int withHeadroom(int length) {
+        return length + length / 8 + 1;
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidemark.format.parquet.page;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.footer.Chunk;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
+public final class PageStream {
+    private static final int MAX_HEADER_BYTES = 16 << 20;
+    private static final int MAX_PAGE_BYTES = 1 << 30;
+
+    private final Chunk chunk;
+    private final Window window;
+    private final Page page;
+    private @Nullable PlainValues dictionary;
+    private long rowsBefore;
+    private long pageStart;
+
+    /**
+     * @param firstRow the row of the group at which the window starts
+     * @param dictionary the chunk's, if it has one and the window starts after it
+     * @param page receives each page in turn
+     */
+    public PageStream(Chunk chunk, Window window, int firstRow, @Nullable PlainValues dictionary, Page page) {
+        this.chunk = chunk;
+        this.window = window;
+        this.rowsBefore = firstRow;
+        this.dictionary = dictionary;
+        this.page = page;
+    }
+
+    public Page page() {
+        return page;
+    }
+
+    public Chunk chunk() {
+        return chunk;
+    }
+
+    /** The file offset of the current page. */
+    public long pageStart() {
+        return pageStart;
+    }
+
+    /** The rows of the group that start before the next page. */
+    public int rowsSeen() {
+        return (int) rowsBefore;
+    }
+
+    public @Nullable PlainValues dictionary() {
+        return dictionary;
+    }
+
+    /** Decodes the next page that has values, or returns false at the end of the window. */
+    public boolean next() {
+        while (window.remaining() > 0
+                && !(rowsBefore == chunk.rows() && chunk.leaf().maxRepetition() == 0)) {
+            pageStart = window.position();
+            PageHeader header = readHeader();
+            if (decode(header, readBody(header))) {
+                rowsBefore += page.rowsStarted();
+                if (rowsBefore > chunk.rows()) {
+                    throw damaged("it has more rows than its footer says", null);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public DamagedObjectException damaged(String problem, @Nullable Throwable cause) {
+        return window.file().damaged(chunk.leaf(), problem, cause);
+    }
+
+    private PageHeader readHeader() {
+        // A header does not state its length, so one that fails to parse may just be cut off by the window.
+        for (int wanted = 1; ; ) {
+            ByteBuffer view = window.view(wanted);
+            ByteArrayInputStream in = new ByteArrayInputStream(view.array(), view.position(), view.remaining());
+            PageHeader header;
+            try {
+                header = Util.readPageHeader(in);
+            } catch (IOException | RuntimeException | StackOverflowError e) {
+                if (view.remaining() >= Math.min(window.remaining(), MAX_HEADER_BYTES)) {
+                    throw damagedPage("has an unreadable header", e);
+                }
+                wanted = (int) Math.min(window.remaining(), 2L * view.remaining());
+                continue;
+            }
+            int length = view.remaining() - in.available();
+            Integer seal = chunk.seal();
+            if (seal != null && !PageSeal.matches(view.array(), view.position(), length, seal, pageStart, rowsBefore)) {
+                throw damagedPage("is not the one that was written there", null);
+            }
+            window.advance(length);
+            return header;
+        }
+    }
+
+    private ByteBuffer readBody(PageHeader header) {
+        int length = header.getCompressed_page_size();
+        int decompressed = header.getUncompressed_page_size();
+        if (length < 0
+                || length > window.remaining()
+                || decompressed < 0
+                || Math.max(length, decompressed) > MAX_PAGE_BYTES) {
+            throw damagedPage("has an impossible size", null);
+        }
+        ByteBuffer body = window.view(length);
+        window.advance(length);
+        if (header.isSetCrc() && header.getCrc() != PageSeal.bodyChecksum(body.array(), body.position(), length)) {
+            throw damagedPage("does not match its checksum", null);
+        }
+        return body.limit(body.position() + length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private boolean decode(PageHeader header, ByteBuffer body) {
+        try {
+            switch (header.getType()) {
+                case DICTIONARY_PAGE -> dictionary = PageDecoder.dictionary(chunk, header, body);
+                case DATA_PAGE, DATA_PAGE_V2 -> {
+                    PageDecoder.data(chunk, header, body, dictionary, page);
+                    return page.count() > 0;
+                }
+                case INDEX_PAGE -> {}
+            }
+            return false;
+        } catch (IOException | RuntimeException e) {
+            throw damagedPage("cannot be decoded: " + e.getMessage(), e);
+        }
+    }
+
+    private DamagedObjectException damagedPage(String problem, @Nullable Throwable cause) {
+        return damaged("the page at byte " + pageStart + " " + problem, cause);
+    }
+}

@@ -1,0 +1,2 @@
+/** Checking, decompressing and decoding pages. */
+package io.tidemark.format.parquet.page;

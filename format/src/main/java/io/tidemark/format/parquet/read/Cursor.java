@@ -1,0 +1,97 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.PlainValues;
+import io.tidemark.format.parquet.value.Conversion;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the entries of one stored column across its pages. */
+final class Cursor {
+    private final PageStream pages;
+    private final Page page;
+    private int entry;
+    private int value;
+    private int count;
+
+    Cursor(PageStream pages) {
+        this.pages = pages;
+        this.page = pages.page();
+    }
+
+    /** The level at which the next entry repeats; 0, as for a new row, after the last one. */
+    int repetition() {
+        return hasEntry() ? page.repetition(entry) : 0;
+    }
+
+    int definition() {
+        requireEntry();
+        return page.definition(entry);
+    }
+
+    void skip() {
+        requireEntry();
+        value += page.hasValue(entry++) ? 1 : 0;
+    }
+
+    /** Skips an entry, and those after it that repeat more deeply than the level. */
+    void skipThrough(int level) {
+        do {
+            skip();
+        } while (pages.chunk().leaf().maxRepetition() > level && repetition() > level);
+    }
+
+    void skipRows(int rows) {
+        for (int i = 0; i < rows; i++) {
+            skipThrough(0);
+        }
+    }
+
+    @Nullable
+    Object read(Conversion conversion) {
+        requireEntry();
+        if (!page.hasValue(entry++)) {
+            return null;
+        }
+        PlainValues values = page.values();
+        int slot = page.slot(value++);
+        try {
+            return conversion.value(values.bytes(), values.start(slot), values.length(slot));
+        } catch (RuntimeException e) {
+            throw unfit(pages, e);
+        }
+    }
+
+    /** Called where the rows end, so that columns which disagree do not go unnoticed. */
+    void requireEnd() {
+        if (hasEntry()) {
+            throw damaged("it has more values than its rows need");
+        }
+    }
+
+    DamagedObjectException damaged(String problem) {
+        return pages.damaged(problem, null);
+    }
+
+    static DamagedObjectException unfit(PageStream pages, RuntimeException cause) {
+        return pages.damaged("a value does not fit the table's type: " + cause.getMessage(), cause);
+    }
+
+    private boolean hasEntry() {
+        return entry < count || nextPage();
+    }
+
+    private boolean nextPage() {
+        entry = 0;
+        value = 0;
+        count = pages.next() ? page.count() : 0;
+        return count > 0;
+    }
+
+    private void requireEntry() {
+        if (!hasEntry()) {
+            throw damaged("it has fewer rows than its footer says");
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.value.Conversion;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles one field of a row from the cursors of its stored columns. Cursors are indexed as in the projection. */
+sealed interface FieldReader {
+    @Nullable
+    Object read(Cursor[] cursors);
+
+    /** A field that the file does not store. */
+    record Constant(@Nullable Object value) implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            return value;
+        }
+    }
+
+    record Flat(int cursor, Conversion conversion, boolean required) implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            Object value = cursors[cursor].read(conversion);
+            if (value == null && required) {
+                throw cursors[cursor].damaged(Projection.NULL_IN_REQUIRED);
+            }
+            return value;
+        }
+    }
+
+    /** A column that is read only to learn where a struct is null, because the table wants none of its fields. */
+    record Witness(int cursor, int repetition) implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            cursors[cursor].skipThrough(repetition);
+            return null;
+        }
+    }
+
+    /** A list, map or struct, whose stored columns are {@code [firstCursor, endCursor)}. */
+    record Nested(Column column, FileField field, List<FieldReader> children, int firstCursor, int endCursor)
+            implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            Cursor first = cursors[firstCursor];
+            int definition = first.definition();
+            if (definition < field.definition()) {
+                if (column.required()) {
+                    throw first.damaged(Projection.NULL_IN_REQUIRED);
+                }
+                skipOne(cursors);
+                return null;
+            }
+            if (column.type() instanceof Type.Struct struct) {
+                return struct(struct, cursors);
+            }
+            if (definition == field.definition()) {
+                skipOne(cursors);
+                return column.type() instanceof Type.ListOf ? List.of() : Map.of();
+            }
+            return column.type() instanceof Type.ListOf ? list(cursors) : map(cursors);
+        }
+
+        private Object struct(Type.Struct struct, Cursor[] cursors) {
+            Map<String, @Nullable Object> values = new LinkedHashMap<>();
+            for (int i = 0; i < children.size(); i++) {
+                Object value = children.get(i).read(cursors);
+                if (i < struct.fields().size()) {
+                    values.put(struct.fields().get(i).name(), value);
+                }
+            }
+            return values;
+        }
+
+        private Object list(Cursor[] cursors) {
+            List<@Nullable Object> elements = new ArrayList<>();
+            do {
+                elements.add(children.get(0).read(cursors));
+            } while (cursors[firstCursor].repetition() > field.repetition());
+            return elements;
+        }
+
+        private Object map(Cursor[] cursors) {
+            Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+            do {
+                entries.put(children.get(0).read(cursors), children.get(1).read(cursors));
+            } while (cursors[firstCursor].repetition() > field.repetition());
+            return entries;
+        }
+
+        private void skipOne(Cursor[] cursors) {
+            for (int i = firstCursor; i < endCursor; i++) {
+                cursors[i].skip();
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.footer.Group;
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.Window;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** Opens the row groups in order, reading only the projected chunks, several groups at a time if they are small. */
+final class GroupScan {
+    private static final long BUFFER_BYTES = 32 << 20;
+    private static final long LEAST_WINDOW_BYTES = 64 << 10;
+
+    record OpenGroup(int rows, List<PageStream> columns) {}
+
+    private record Loaded(Group group, List<RangeReads.Range> windows) {}
+
+    private final OpenFile file;
+    private final List<Leaf> leaves;
+    private final List<Page> pages;
+    private final Deque<Loaded> loaded = new ArrayDeque<>();
+    private int nextGroup;
+
+    GroupScan(OpenFile file, Projection projection) {
+        this.file = file;
+        this.leaves = projection.sources().stream().map(Projection.Source::leaf).toList();
+        this.pages = leaves.stream().map(leaf -> new Page()).toList();
+    }
+
+    boolean hasNext() {
+        return !loaded.isEmpty() || nextGroup < file.footer().groups().size();
+    }
+
+    /** The streams of the group before are spoilt. */
+    OpenGroup next() {
+        if (loaded.isEmpty()) {
+            loadAhead();
+        }
+        Loaded next = loaded.remove();
+        List<PageStream> streams = new ArrayList<>();
+        for (int i = 0; i < leaves.size(); i++) {
+            Chunk chunk = next.group().chunks().get(leaves.get(i).index());
+            Window window = new Window(
+                    file.stored(),
+                    chunk.start(),
+                    chunk.end(),
+                    next.windows().get(i).bytes());
+            streams.add(new PageStream(chunk, window, 0, null, pages.get(i)));
+        }
+        return new OpenGroup(next.group().rows(), streams);
+    }
+
+    private void loadAhead() {
+        List<Group> groups = file.footer().groups();
+        RangeReads reads = new RangeReads(file.stored());
+        List<Loaded> batch = new ArrayList<>();
+        long bytes = 0;
+        for (Group group : groups.subList(nextGroup, groups.size())) {
+            List<Chunk> chunks = leaves.stream()
+                    .map(leaf -> group.chunks().get(leaf.index()))
+                    .toList();
+            bytes += chunks.stream().mapToLong(Chunk::length).sum();
+            if (bytes > BUFFER_BYTES && !batch.isEmpty()) {
+                break;
+            }
+            // A group that is too large gets the same share of each chunk, so that all run out at about the same row.
+            double share = Math.min(1, (double) BUFFER_BYTES / bytes);
+            batch.add(new Loaded(
+                    group,
+                    chunks.stream()
+                            .map(chunk -> firstWindow(reads, chunk, share))
+                            .toList()));
+        }
+        reads.read(file.scheduler(), 0);
+        loaded.addAll(batch);
+        nextGroup += batch.size();
+    }
+
+    private static RangeReads.Range firstWindow(RangeReads reads, Chunk chunk, double share) {
+        long length = Math.max(LEAST_WINDOW_BYTES, (long) (chunk.length() * share));
+        return reads.add(chunk.start(), Math.min(chunk.end(), chunk.start() + length));
+    }
+}

@@ -1,0 +1,140 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.PlainValues;
+import io.tidemark.format.parquet.value.Conversion;
+import io.tidemark.format.schema.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one flat column's part of each key straight from its pages. */
+final class KeyColumn {
+    private final FieldReader reader;
+    private final boolean last;
+    private final KeyBuffer keys = new KeyBuffer();
+    /** The encoded dictionary, or the one key of a constant. */
+    private final KeyBuffer known = new KeyBuffer();
+
+    private int longestKnown;
+    private @Nullable PlainValues knownDictionary;
+    private @Nullable PageStream pages;
+    private int entry;
+    private int value;
+    private int count;
+
+    KeyColumn(Type type, FieldReader reader, boolean last) {
+        this.reader = reader;
+        this.last = last;
+        if (reader instanceof FieldReader.Constant constant) {
+            known.put(type, constant.value(), last);
+            known.endKey();
+            longestKnown = known.sizeInBytes();
+        }
+    }
+
+    void start(GroupScan.OpenGroup group) {
+        if (reader instanceof FieldReader.Flat flat) {
+            pages = group.columns().get(flat.cursor());
+            entry = 0;
+            count = 0;
+        }
+    }
+
+    /** How many rows can be encoded next: at least one, all from one page, and not far over the budget. */
+    int available(int budgetBytes) {
+        if (pages != null && entry == count) {
+            nextPage(pages, (FieldReader.Flat) reader);
+        }
+        int rows = pages == null ? Integer.MAX_VALUE : count - entry;
+        // Plain values are no larger than their page, but a dictionary multiplies its entries.
+        boolean multiplies = pages == null || pages.page().usesDictionary();
+        return multiplies ? Math.min(rows, 1 + budgetBytes / (longestKnown + 1)) : rows;
+    }
+
+    KeyBuffer encode(int rows) {
+        keys.clear();
+        if (pages == null) {
+            for (int i = 0; i < rows; i++) {
+                keys.putEncoded(known, 0);
+                keys.endKey();
+            }
+            return keys;
+        }
+        FieldReader.Flat flat = (FieldReader.Flat) reader;
+        int firstValue = value;
+        try {
+            if (pages.page().usesDictionary()) {
+                encodeFromDictionary(pages.page(), rows);
+            } else {
+                encodePlain(pages.page(), flat.conversion(), rows);
+            }
+        } catch (RuntimeException e) {
+            throw Cursor.unfit(pages, e);
+        }
+        if (flat.required() && value - firstValue < rows) {
+            throw pages.damaged(Projection.NULL_IN_REQUIRED, null);
+        }
+        entry += rows;
+        return keys;
+    }
+
+    private void encodePlain(Page page, Conversion conversion, int rows) {
+        PlainValues values = page.values();
+        byte[] bytes = values.bytes();
+        int next = value;
+        for (int i = entry, end = entry + rows; i < end; i++) {
+            if (page.hasValue(i)) {
+                conversion.key(bytes, values.start(next), values.length(next), keys, last);
+                next++;
+            } else {
+                keys.putNull(last);
+            }
+            keys.endKey();
+        }
+        value = next;
+    }
+
+    private void encodeFromDictionary(Page page, int rows) {
+        int next = value;
+        for (int i = entry, end = entry + rows; i < end; i++) {
+            if (page.hasValue(i)) {
+                keys.putEncoded(known, page.slot(next++));
+            } else {
+                keys.putNull(last);
+            }
+            keys.endKey();
+        }
+        value = next;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void nextPage(PageStream stream, FieldReader.Flat flat) {
+        if (!stream.next()) {
+            throw stream.damaged("it has fewer rows than its footer says", null);
+        }
+        Page page = stream.page();
+        entry = 0;
+        value = 0;
+        count = page.count();
+        if (page.usesDictionary() && page.values() != knownDictionary) {
+            try {
+                learn(page.values(), flat.conversion());
+            } catch (RuntimeException e) {
+                throw Cursor.unfit(stream, e);
+            }
+        }
+    }
+
+    private void learn(PlainValues dictionary, Conversion conversion) {
+        known.clear();
+        longestKnown = 0;
+        for (int i = 0; i < dictionary.count(); i++) {
+            int before = known.sizeInBytes();
+            conversion.key(dictionary.bytes(), dictionary.start(i), dictionary.length(i), known, last);
+            known.endKey();
+            longestKnown = Math.max(longestKnown, known.sizeInBytes() - before);
+        }
+        knownDictionary = dictionary;
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.schema.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The keys of all the rows of a file, in order, a batch at a time. */
+public final class KeyScan {
+    // Small enough that a batch is still in the processor's cache when its consumer reads it.
+    private static final int BATCH_ROWS = 4096;
+    private static final int BATCH_BYTES = 1 << 20;
+
+    private final GroupScan groups;
+    private final List<KeyColumn> columns = new ArrayList<>();
+    private final KeyBuffer joined = new KeyBuffer();
+
+    public KeyScan(OpenFile file, Projection projection, List<Column> keyColumns) {
+        this.groups = new GroupScan(file, projection);
+        for (int i = 0; i < keyColumns.size(); i++) {
+            columns.add(new KeyColumn(keyColumns.get(i).type(), projection.reader(i), i == keyColumns.size() - 1));
+        }
+    }
+
+    public void run(Consumer<KeyBatch> consumer) {
+        while (groups.hasNext()) {
+            GroupScan.OpenGroup group = groups.next();
+            columns.forEach(column -> column.start(group));
+            for (int left = group.rows(); left > 0; ) {
+                int rows = Math.min(left, BATCH_ROWS);
+                for (KeyColumn column : columns) {
+                    rows = Math.min(rows, column.available(BATCH_BYTES));
+                }
+                consumer.accept(
+                        columns.size() == 1 ? columns.get(0).encode(rows).batch() : join(rows));
+                left -= rows;
+            }
+        }
+    }
+
+    private KeyBatch join(int rows) {
+        KeyBuffer[] parts = columns.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new);
+        joined.clear();
+        for (int row = 0; row < rows; row++) {
+            for (KeyBuffer part : parts) {
+                joined.putEncoded(part, row);
+            }
+            joined.endKey();
+        }
+        return joined.batch();
+    }
+}

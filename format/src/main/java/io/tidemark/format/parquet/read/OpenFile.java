@@ -1,0 +1,9 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.footer.Footer;
+import io.tidemark.format.parquet.footer.StoredFile;
+
+/** A file whose footer has been checked, and the means to read it. */
+public record OpenFile(StoredFile stored, int footerChecksum, Footer footer, Scheduler scheduler, ReadCache cache) {}

@@ -1,0 +1,94 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.Window;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.Util;
+
+/**
+ * Cuts a chunk into spans of pages that start at a row. Span {@code i} is the bytes {@code [starts[i], starts[i + 1])}
+ * and the rows {@code [firstRows[i], firstRows[i + 1])}. Whatever lies before the first span is the dictionary.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record PageIndex(long[] starts, int[] firstRows) {
+    /** One span, dictionary and all. */
+    static PageIndex whole(Chunk chunk) {
+        return new PageIndex(new long[] {chunk.start(), chunk.end()}, new int[] {0, chunk.rows()});
+    }
+
+    static PageIndex decode(StoredFile file, Chunk chunk, ByteBuffer offsetIndex) {
+        try {
+            return of(
+                    chunk,
+                    Util.readOffsetIndex(new ByteArrayInputStream(
+                                    offsetIndex.array(), offsetIndex.position(), offsetIndex.remaining()))
+                            .getPage_locations());
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            throw file.damaged(chunk.leaf(), "its offset index is damaged", e);
+        }
+    }
+
+    /** For files with no offset index: reads the whole chunk once. */
+    static PageIndex scan(StoredFile file, Chunk chunk, int windowBytes) {
+        byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + windowBytes));
+        PageStream pages = new PageStream(
+                chunk, new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)), 0, null, new Page());
+        List<PageLocation> locations = new ArrayList<>();
+        for (int firstRow = 0; pages.next(); firstRow = pages.rowsSeen()) {
+            // Old writers let a row run on into the next page.
+            if (pages.page().repetition(0) == 0) {
+                locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
+            }
+        }
+        if (pages.rowsSeen() != chunk.rows()
+                || locations.isEmpty()
+                || locations.get(0).getFirst_row_index() != 0) {
+            throw pages.damaged("it has other rows than its footer says", null);
+        }
+        return of(chunk, locations);
+    }
+
+    int spanOf(int row) {
+        int found = Arrays.binarySearch(firstRows, row);
+        return found >= 0 ? found : -found - 2;
+    }
+
+    long sizeInBytes() {
+        return (long) starts.length * (Long.BYTES + Integer.BYTES);
+    }
+
+    private static PageIndex of(Chunk chunk, List<PageLocation> locations) {
+        long[] starts = new long[locations.size() + 1];
+        int[] firstRows = new int[starts.length];
+        int spans = 0;
+        for (PageLocation location : locations) {
+            int firstRow = Math.toIntExact(location.getFirst_row_index());
+            boolean ordered = spans == 0
+                    ? firstRow == 0 && location.getOffset() >= chunk.start()
+                    : firstRow >= firstRows[spans - 1] && location.getOffset() > starts[spans - 1];
+            if (!ordered || firstRow > chunk.rows() || location.getOffset() >= chunk.end()) {
+                throw new IllegalArgumentException("Pages are out of order");
+            }
+            // A page with no rows joins its neighbour.
+            if (spans == 0 || (firstRow > firstRows[spans - 1] && firstRow < chunk.rows())) {
+                starts[spans] = location.getOffset();
+                firstRows[spans++] = firstRow;
+            }
+        }
+        if (spans == 0) {
+            throw new IllegalArgumentException("There are no pages");
+        }
+        starts[spans] = chunk.end();
+        firstRows[spans] = chunk.rows();
+        return new PageIndex(Arrays.copyOf(starts, spans + 1), Arrays.copyOf(firstRows, spans + 1));
+    }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.footer.FileField.Shape;
+import io.tidemark.format.parquet.footer.FileSchema;
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.value.Conversion;
+import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Some columns of a table, matched to the fields of one file. */
+public final class Projection {
+    static final String NULL_IN_REQUIRED = "a row is null, but the table requires a value";
+
+    /**
+     * A stored column that is read.
+     *
+     * @param column the table's column or nested field, or null if only the levels matter
+     * @param neverNull whether it and everything around it is required by the table
+     */
+    public record Source(Leaf leaf, @Nullable Column column, boolean neverNull) {}
+
+    private final String location;
+    private final Binding binding;
+    private final List<Source> sources = new ArrayList<>();
+    private final List<String> unusedFields = new ArrayList<>();
+    private final FieldReader[] readers;
+
+    /** Throws {@link DamagedObjectException} if a field has the wrong type or a required one is missing. */
+    public Projection(String location, FileSchema schema, Binding binding, List<Column> columns) {
+        this.location = location;
+        this.binding = binding;
+        this.readers = bindAll(columns, schema.fields(), "", true).toArray(FieldReader[]::new);
+    }
+
+    public List<Source> sources() {
+        return sources;
+    }
+
+    /** The file's fields that match none of the columns. */
+    public List<String> unusedFields() {
+        return unusedFields;
+    }
+
+    FieldReader reader(int column) {
+        return readers[column];
+    }
+
+    @SuppressWarnings("NullAway") // Rows hold nulls, though their declared type cannot say so everywhere.
+    Object[] readRow(Cursor[] cursors) {
+        Object[] row = new Object[readers.length];
+        for (int i = 0; i < row.length; i++) {
+            row[i] = readers[i].read(cursors);
+        }
+        return row;
+    }
+
+    private List<FieldReader> bindAll(List<Column> columns, List<FileField> fields, String parent, boolean neverNull) {
+        List<FieldReader> bound = new ArrayList<>();
+        boolean[] used = new boolean[fields.size()];
+        for (Column column : columns) {
+            String name = parent + column.name();
+            int match = find(column, fields, name);
+            if (match >= 0) {
+                used[match] = true;
+            }
+            String constant = binding.constants().get(column.id());
+            if (constant != null) {
+                bound.add(new FieldReader.Constant(Values.parse(column.type(), constant)));
+            } else if (match >= 0) {
+                bound.add(bind(column, fields.get(match), name, neverNull && column.required()));
+            } else if (column.required()) {
+                throw new DamagedObjectException(location, "it lacks the required column '" + name + "'");
+            } else {
+                bound.add(new FieldReader.Constant(null));
+            }
+        }
+        for (int i = 0; i < used.length; i++) {
+            if (!used[i]) {
+                unusedFields.add(parent + fields.get(i).name());
+            }
+        }
+        return bound;
+    }
+
+    private int find(Column column, List<FileField> fields, String name) {
+        if (binding.byFieldId()) {
+            return only(fields, field -> field.id() != null && field.id() == column.id(), name);
+        }
+        int exact = only(fields, field -> field.name().equals(column.name()), name);
+        return exact >= 0 ? exact : only(fields, field -> field.name().equalsIgnoreCase(column.name()), name);
+    }
+
+    private int only(List<FileField> fields, Predicate<FileField> matches, String name) {
+        int found = -1;
+        for (int i = 0; i < fields.size(); i++) {
+            if (matches.test(fields.get(i))) {
+                if (found >= 0) {
+                    throw new DamagedObjectException(
+                            location,
+                            "both '" + fields.get(found).name() + "' and '"
+                                    + fields.get(i).name() + "' could be the column '" + name + "'");
+                }
+                found = i;
+            }
+        }
+        return found;
+    }
+
+    private FieldReader bind(Column column, FileField field, String name, boolean neverNull) {
+        Type type = column.type();
+        int first = sources.size();
+        if (field.shape() != shape(type)) {
+            throw wrongType(column, field, name);
+        }
+        if (!type.nested()) {
+            Conversion conversion = Conversions.of(field.firstLeaf(), type);
+            if (conversion == null) {
+                throw wrongType(column, field, name);
+            }
+            sources.add(new Source(field.firstLeaf(), column, neverNull));
+            return new FieldReader.Flat(first, conversion, column.required());
+        }
+        List<Column> inner = Types.children(type);
+        List<FieldReader> children = new ArrayList<>();
+        if (type instanceof Type.Struct) {
+            children.addAll(bindAll(inner, field.children(), name + ".", neverNull));
+        } else {
+            for (int i = 0; i < inner.size(); i++) {
+                children.add(bind(
+                        inner.get(i),
+                        field.children().get(i),
+                        name + "." + inner.get(i).name(),
+                        false));
+            }
+        }
+        if (sources.size() == first) {
+            sources.add(new Source(field.firstLeaf(), null, false));
+            children.add(new FieldReader.Witness(first, field.repetition()));
+        }
+        return new FieldReader.Nested(column, field, children, first, sources.size());
+    }
+
+    private static Shape shape(Type type) {
+        if (type instanceof Type.ListOf) {
+            return Shape.LIST;
+        }
+        return type instanceof Type.MapOf ? Shape.MAP : type instanceof Type.Struct ? Shape.STRUCT : Shape.FLAT;
+    }
+
+    private DamagedObjectException wrongType(Column column, FileField field, String name) {
+        return new DamagedObjectException(
+                location,
+                "column '" + name + "' is " + Types.name(field.type()) + " in the file, but "
+                        + Types.name(column.type()) + " in the table");
+    }
+}

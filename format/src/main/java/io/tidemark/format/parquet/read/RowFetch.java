@@ -1,0 +1,90 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.parquet.footer.Group;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Rows by position. With the footer cached this takes two rounds of parallel reads, and one once indexes are too. */
+public final class RowFetch {
+    private static final int MAX_GAP_BYTES = 128 << 10;
+    private static final int PARALLEL_GROUPS = 4;
+    private static final int PARALLEL_SCANS = 8;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Wanted(Group group, int[] rows) {}
+
+    private final OpenFile file;
+    private final Projection projection;
+
+    public RowFetch(OpenFile file, Projection projection) {
+        this.file = file;
+        this.projection = projection;
+    }
+
+    public List<Object[]> fetch(int[] positions) {
+        List<Object[]> rows = new ArrayList<>(positions.length);
+        file.scheduler().map(byGroup(positions), PARALLEL_GROUPS, this::fetch).forEach(rows::addAll);
+        return rows;
+    }
+
+    private List<Wanted> byGroup(int[] positions) {
+        for (int i = 0; i < positions.length; i++) {
+            if (positions[i] < (i == 0 ? 0 : positions[i - 1])
+                    || positions[i] >= file.footer().rows()) {
+                throw new IllegalArgumentException("Position " + positions[i] + " is out of order, or not among the "
+                        + file.footer().rows() + " rows of " + file.stored().location());
+            }
+        }
+        List<Wanted> wanted = new ArrayList<>();
+        int next = 0;
+        for (Group group : file.footer().groups()) {
+            int first = next;
+            while (next < positions.length && positions[next] < group.firstRow() + group.rows()) {
+                next++;
+            }
+            if (next > first) {
+                wanted.add(new Wanted(
+                        group,
+                        Arrays.stream(positions, first, next)
+                                .map(position -> position - group.firstRow())
+                                .toArray()));
+            }
+        }
+        return wanted;
+    }
+
+    private List<Object[]> fetch(Wanted wanted) {
+        List<ColumnFetch> columns = new ArrayList<>();
+        for (Projection.Source source : projection.sources()) {
+            columns.add(new ColumnFetch(
+                    file, wanted.group().chunks().get(source.leaf().index())));
+        }
+        RangeReads indexReads = new RangeReads(file.stored());
+        columns.forEach(column -> column.requestIndex(indexReads));
+        indexReads.read(file.scheduler(), MAX_GAP_BYTES);
+        file.scheduler()
+                .map(columns.stream().filter(ColumnFetch::needsScan).toList(), PARALLEL_SCANS, ColumnFetch::index);
+
+        RangeReads pageReads = new RangeReads(file.stored());
+        columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
+        pageReads.read(file.scheduler(), MAX_GAP_BYTES);
+        return assemble(columns, wanted.rows());
+    }
+
+    private List<Object[]> assemble(List<ColumnFetch> columns, int[] positions) {
+        List<Object[]> rows = new ArrayList<>(positions.length);
+        Cursor[] cursors = new Cursor[columns.size()];
+        for (int i = 0; i < positions.length; i++) {
+            if (i > 0 && positions[i] == positions[i - 1]) {
+                rows.add(rows.get(i - 1).clone());
+                continue;
+            }
+            for (int column = 0; column < cursors.length; column++) {
+                cursors[column] = columns.get(column).seek(positions[i]);
+            }
+            rows.add(projection.readRow(cursors));
+        }
+        return rows;
+    }
+}

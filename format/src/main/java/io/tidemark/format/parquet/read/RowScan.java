@@ -1,0 +1,42 @@
+package io.tidemark.format.parquet.read;
+
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/** All the rows of a file, in order. */
+public final class RowScan implements Iterator<Object[]> {
+    private final Projection projection;
+    private final GroupScan groups;
+    private Cursor[] cursors = {};
+    private int rowsLeftInGroup;
+
+    public RowScan(OpenFile file, Projection projection) {
+        this.projection = projection;
+        this.groups = new GroupScan(file, projection);
+    }
+
+    @Override
+    public boolean hasNext() {
+        return rowsLeftInGroup > 0 || groups.hasNext();
+    }
+
+    @Override
+    public Object[] next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        if (rowsLeftInGroup == 0) {
+            cursors = new Cursor[0];
+            GroupScan.OpenGroup group = groups.next();
+            cursors = group.columns().stream().map(Cursor::new).toArray(Cursor[]::new);
+            rowsLeftInGroup = group.rows();
+        }
+        Object[] row = projection.readRow(cursors);
+        if (--rowsLeftInGroup == 0) {
+            for (Cursor cursor : cursors) {
+                cursor.requireEnd();
+            }
+        }
+        return row;
+    }
+}

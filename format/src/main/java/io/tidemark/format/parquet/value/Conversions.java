@@ -1,0 +1,69 @@
+package io.tidemark.format.parquet.value;
+
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.schema.Type;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Which stored columns fit which table types. */
+public final class Conversions {
+    private Conversions() {}
+
+    /** Null if the column does not fit the type. */
+    public static @Nullable Conversion of(Leaf leaf, Type type) {
+        Kind kind = leaf.meaning().kind();
+        if (kind == Kind.ALWAYS_NULL) {
+            return new Boxed(type, (bytes, start, length) -> {
+                throw new IllegalArgumentException("the column is declared to be always null");
+            });
+        }
+        if (type instanceof Type.Decimal decimal) {
+            return isInteger(kind) || kind == Kind.DECIMAL ? DecimalConversion.of(leaf, decimal) : null;
+        }
+        Type.Primitive primitive = (Type.Primitive) type;
+        boolean unannotated = kind == Kind.BYTES;
+        return switch (primitive) {
+            case STRING -> kind == Kind.TEXT || unannotated ? BytesConversion.TEXT : null;
+            case BINARY -> kind == Kind.TEXT || unannotated ? BytesConversion.BINARY : null;
+            case UUID ->
+                kind == Kind.UUID || (unannotated && leaf.width() == 2 * Long.BYTES) ? new UuidConversion() : null;
+            case INT, LONG -> isInteger(kind) ? new IntegralConversion(kind, primitive) : null;
+            case DATE, BOOLEAN -> leaf.meaning().type() == type ? new IntegralConversion(kind, primitive) : null;
+            case TIMESTAMP, TIMESTAMPTZ -> isTime(kind) ? new IntegralConversion(kind, primitive) : null;
+            case FLOAT -> kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(false) : null;
+            case DOUBLE ->
+                kind == Kind.DOUBLE || kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(true) : null;
+        };
+    }
+
+    /** Whether the stored type has values too large for the table's, so that only statistics can show a fit. */
+    public static boolean narrows(Leaf leaf, Type type) {
+        Type stored = leaf.meaning().type();
+        if (leaf.meaning().kind() == Kind.ALWAYS_NULL) {
+            return false;
+        }
+        if (type instanceof Type.Decimal decimal) {
+            return wholeDigits(stored) > wholeDigits(decimal);
+        }
+        return type == Type.Primitive.INT
+                ? stored != type
+                : type == Type.Primitive.LONG && stored instanceof Type.Decimal;
+    }
+
+    private static int wholeDigits(Type type) {
+        if (type instanceof Type.Decimal decimal) {
+            return decimal.precision() - decimal.scale();
+        }
+        return Long.toString(type == Type.Primitive.INT ? Integer.MAX_VALUE : Long.MAX_VALUE)
+                .length();
+    }
+
+    private static boolean isInteger(Kind kind) {
+        return kind == Kind.INT32 || kind == Kind.UINT32 || kind == Kind.INT64 || kind == Kind.UINT64;
+    }
+
+    private static boolean isTime(Kind kind) {
+        return kind == Kind.MILLIS || kind == Kind.MICROS || kind == Kind.NANOS || kind == Kind.INT96;
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.format.parquet.value;
+
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.parquet.page.LittleEndian;
+import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.Type;
+import java.time.LocalDate;
+
+/** Everything that passes through a long: integers, booleans, days and microseconds. */
+record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion {
+    private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final long THOUSAND = 1_000;
+
+    @Override
+    public Object value(byte[] bytes, int start, int length) {
+        long number = read(bytes, start);
+        return switch (type) {
+            case INT -> Integer.valueOf(Math.toIntExact(number));
+            case BOOLEAN -> Boolean.valueOf(number != 0);
+            case DATE -> LocalDate.ofEpochDay(number);
+            case TIMESTAMP -> Micros.toDateTime(number);
+            case TIMESTAMPTZ -> Micros.toInstant(number);
+            default -> Long.valueOf(number);
+        };
+    }
+
+    @Override
+    public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
+        long number = read(bytes, start);
+        switch (type) {
+            case INT, DATE -> keys.putInt(Math.toIntExact(number), last);
+            case BOOLEAN -> keys.putBoolean(number != 0, last);
+            default -> keys.putLong(number, last);
+        }
+    }
+
+    private long read(byte[] bytes, int start) {
+        return switch (kind) {
+            case BOOLEAN -> bytes[start];
+            case INT32, DATE -> LittleEndian.getInt(bytes, start);
+            case UINT32 -> Integer.toUnsignedLong(LittleEndian.getInt(bytes, start));
+            case UINT64 -> signed(LittleEndian.getLong(bytes, start));
+            case MILLIS -> Math.multiplyExact(LittleEndian.getLong(bytes, start), THOUSAND);
+            case NANOS -> micros(LittleEndian.getLong(bytes, start));
+            // Spark lets this sum overflow when it writes the latest times, so overflowing again restores them.
+            case INT96 ->
+                (LittleEndian.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970) * MICROS_PER_DAY
+                        + micros(LittleEndian.getLong(bytes, start));
+            default -> LittleEndian.getLong(bytes, start);
+        };
+    }
+
+    private static long signed(long unsigned) {
+        if (unsigned < 0) {
+            throw new ArithmeticException(Long.toUnsignedString(unsigned) + " needs decimal(20,0)");
+        }
+        return unsigned;
+    }
+
+    private static long micros(long nanos) {
+        if (nanos % THOUSAND != 0) {
+            throw new ArithmeticException("it is finer than a microsecond");
+        }
+        return nanos / THOUSAND;
+    }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.format.parquet.write;
+
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.page.Codecs;
+import io.tidemark.format.parquet.page.PageSeal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+
+/** The compressed pages of one chunk, held until the row group ends and their place in the file is known. */
+final class ChunkBuffer {
+    @SuppressWarnings("ArrayRecordComponent")
+    record BufferedPage(PageHeader header, byte[] body, int firstRow) {}
+
+    private final Leaf leaf;
+    private final List<BufferedPage> pages = new ArrayList<>();
+    private byte[] compressed = {};
+    private long bytes;
+    private int rows;
+
+    ChunkBuffer(Leaf leaf) {
+        this.leaf = leaf;
+    }
+
+    Leaf leaf() {
+        return leaf;
+    }
+
+    /** In file order. */
+    List<BufferedPage> pages() {
+        return pages;
+    }
+
+    long sizeInBytes() {
+        return bytes;
+    }
+
+    void addData(byte[] body, int length, int values, int pageRows, boolean usesDictionary) {
+        BufferedPage page = compress(PageType.DATA_PAGE, body, length, rows);
+        Encoding encoding = usesDictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN;
+        page.header().setData_page_header(new DataPageHeader(values, encoding, Encoding.RLE, Encoding.RLE));
+        pages.add(page);
+        rows += pageRows;
+    }
+
+    void addDictionary(byte[] body, int length, int values) {
+        BufferedPage page = compress(PageType.DICTIONARY_PAGE, body, length, 0);
+        page.header().setDictionary_page_header(new DictionaryPageHeader(values, Encoding.PLAIN));
+        pages.add(0, page);
+    }
+
+    private BufferedPage compress(PageType type, byte[] body, int length, int firstRow) {
+        int bound = Codecs.zstdBound(length);
+        if (compressed.length < bound) {
+            compressed = new byte[bound];
+        }
+        int size = Codecs.compressZstd(body, 0, length, compressed, 0);
+        bytes += size;
+        PageHeader header = new PageHeader(type, length, size).setCrc(PageSeal.bodyChecksum(compressed, 0, size));
+        return new BufferedPage(header, Arrays.copyOf(compressed, size), firstRow);
+    }
+}

@@ -1,0 +1,2 @@
+/** From rows to pages, and from pages to a file. */
+package io.tidemark.format.parquet.write;
