@@ -3,20 +3,18 @@ package io.tidemark.format.run;
 import io.tidemark.format.key.KeyBatch;
 
 /**
- * Buffers entries and writes them out as ordered blocks. Among equal keys, entries must arrive in ordinal order. One
- * sorter takes either rows or blocks, never both.
+ * Buffers entries and hands them on in order. Among equal keys, entries must arrive in ordinal order. Between two drains
+ * it takes either rows or blocks. Blocks and encoders are those of its own layout.
  */
 sealed interface EntrySorter permits HashSorter, KeySorter {
-    static EntrySorter of(Layout layout, BlockSink sink, RunLimits limits, boolean piece) {
-        return layout == Layout.HASH
-                ? new HashSorter(new HashEncoder(sink, limits))
-                : new KeySorter(new SortedEncoder(sink, limits, !piece));
+    static EntrySorter of(Layout layout) {
+        return layout == Layout.HASH ? new HashSorter() : new KeySorter();
     }
 
-    /** The memory that sorting these rows takes. */
+    /** The most memory that sorting these rows takes. */
     long memoryFor(KeyBatch rows, int from, int to);
 
-    /** Makes room at once for this many rows like the given ones, which spares the copying of growth. */
+    /** Makes room in an empty sorter for this many rows like the given ones, which spares the copying of growth. */
     void reserve(int count, KeyBatch like);
 
     /** Ordinals follow on from those of the rows before. */
@@ -24,8 +22,6 @@ sealed interface EntrySorter permits HashSorter, KeySorter {
 
     void add(Block block, int from, int to);
 
-    /** Empties the buffer into blocks. The last block stays open, for a later drain of greater entries. */
-    void drain();
-
-    void closeBlock();
+    /** Empties the buffer, but keeps its memory. */
+    void drainTo(BlockEncoder encoder);
 }

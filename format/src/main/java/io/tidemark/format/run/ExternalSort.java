@@ -19,6 +19,7 @@ final class ExternalSort {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final RunLimits limits;
+    private final SorterPool sorters = new SorterPool();
 
     ExternalSort(ObjectStore store, Scheduler scheduler, RunLimits limits) {
         this.store = store;
@@ -46,8 +47,8 @@ final class ExternalSort {
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int rows, boolean piece, Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, newLocation, layout, limits, piece)) {
-            PieceWriter writer =
-                    new PieceWriter(shards, EntrySorter.of(layout, shards, limits, piece), limits.sortBytes(), rows);
+            EntrySorter sorter = sorters.take(layout);
+            PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             for (FileKeys file : files) {
                 int before = writer.rows();
                 file.read().accept(writer::add);
@@ -57,6 +58,7 @@ final class ExternalSort {
                 }
             }
             boolean inOrder = writer.finish();
+            sorters.giveBack(layout, sorter);
             return new Sorted(shards.shards(), inOrder);
         }
     }

@@ -10,40 +10,39 @@ import java.util.Arrays;
  * group = firstHash:u48le hashGaps:stream ordinals:stream    (64 entries, or fewer at the end; see {@link Bits})
  * </pre>
  */
-final class HashEncoder {
+final class HashEncoder implements BlockEncoder {
+    // The open block, which the sorter fills in place.
+    long[] hashes = {};
+    long[] ordinals = {};
+    int size;
     private final BlockSink sink;
     private final int blockEntries;
-    private long[] hashes = {};
-    private long[] ordinals = {};
     private byte[] bytes = {};
-    private int size;
 
     HashEncoder(BlockSink sink, RunLimits limits) {
         this.sink = sink;
         this.blockEntries = limits.blockEntries() / 2;
     }
 
-    /** Takes pairs of hash and ordinal. */
-    void add(long[] records, int count) {
-        for (int from = 0; from < count; ) {
-            int taken = Math.min(count - from, blockEntries - size);
-            if (hashes.length < size + taken) {
-                hashes = Arrays.copyOf(hashes, size + taken);
-                ordinals = Arrays.copyOf(ordinals, size + taken);
-            }
-            for (int i = 0; i < taken; i++) {
-                hashes[size + i] = records[2 * (from + i)];
-                ordinals[size + i] = records[2 * (from + i) + 1];
-            }
-            size += taken;
-            from += taken;
-            if (size == blockEntries) {
-                flush();
-            }
+    /** Makes room for some of the wanted entries, and returns for how many. */
+    int reserve(int wanted) {
+        int count = Math.min(wanted, blockEntries - size);
+        if (hashes.length < size + count) {
+            hashes = Arrays.copyOf(hashes, size + count);
+            ordinals = Arrays.copyOf(ordinals, size + count);
+        }
+        return count;
+    }
+
+    void filled(int count) {
+        size += count;
+        if (size == blockEntries) {
+            finish();
         }
     }
 
-    void flush() {
+    @Override
+    public void finish() {
         if (size == 0) {
             return;
         }

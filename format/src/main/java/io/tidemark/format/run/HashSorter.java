@@ -5,69 +5,154 @@ import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
 import java.util.Arrays;
 
-/** Sorts entries of the hash layout. */
+/**
+ * Sorts entries of the hash layout in 8 bytes each. A hash and an index don't fit one word, so entries are dealt into
+ * partitions by the top bits of their hash as they arrive, and the index takes the place of those bits. Each partition
+ * is then sorted inside the CPU's cache.
+ */
 final class HashSorter implements EntrySorter {
-    private static final int BYTES_PER_ENTRY = 32;
+    // When one value has all the rows, its partition grows to hold them, and the sort takes as much again.
+    private static final int WORST_BYTES_PER_ENTRY = 32;
+    private static final int SPARE_BITS = Long.SIZE - KeyHash.BITS;
+    private static final int BATCH = 1024;
 
-    private final HashEncoder encoder;
     private final RecordSort sort = new RecordSort();
-    private long[] records = {};
+    private int partitionBits;
+    private long[][] partitions = {{}};
+    private int[] sizes = {0};
     private int size;
+    private long[] hashes = {};
 
-    HashSorter(HashEncoder encoder) {
-        this.encoder = encoder;
-    }
+    // The ordinal of entry i is ordinals[i] for blocks, and firstRowOrdinal + i for rows.
+    private boolean fromBlocks;
+    private int[] ordinals = {};
+    private int firstRowOrdinal;
 
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {
-        return (long) BYTES_PER_ENTRY * (to - from);
+        return (long) WORST_BYTES_PER_ENTRY * (to - from);
     }
 
     @Override
     public void reserve(int count, KeyBatch like) {
-        makeRoom(count);
+        // Half-full partitions sort faster, since they and their copy both fit the cache.
+        usePartitions(Math.max(0, RecordSort.width(Math.max(0, count - 1)) + 1 - SPARE_BITS));
+        int share = count >> partitionBits;
+        for (int partition = 0; partition < sizes.length; partition++) {
+            if (partitions[partition].length < share || partitions[partition].length > 2 * share + BATCH) {
+                partitions[partition] = new long[share + share / 16];
+            }
+        }
+    }
+
+    private void usePartitions(int bits) {
+        partitionBits = bits;
+        sizes = new int[1 << bits];
+        int had = partitions.length;
+        if (had < sizes.length) {
+            partitions = Arrays.copyOf(partitions, sizes.length);
+            Arrays.fill(partitions, had, sizes.length, new long[0]);
+        }
     }
 
     @Override
     public void add(KeyBatch rows, int from, int to, int firstOrdinal) {
-        makeRoom(to - from);
-        byte[] bytes = rows.bytes();
-        int[] offsets = rows.offsets();
-        int slot = 2 * size;
-        for (int row = from; row < to; row++) {
-            records[slot++] = KeyHash.of(bytes, offsets[row], offsets[row + 1]);
-            records[slot++] = firstOrdinal + (row - from);
+        fromBlocks = false;
+        firstRowOrdinal = firstOrdinal - size;
+        if (hashes.length < Math.min(BATCH, to - from)) {
+            hashes = new long[Math.min(BATCH, to - from)];
         }
-        size += to - from;
+        for (int first = from; first < to; first += BATCH) {
+            int count = Math.min(BATCH, to - first);
+            hash(rows.bytes(), rows.offsets(), first, count);
+            deal(hashes, 0, count);
+        }
+    }
+
+    private void hash(byte[] bytes, int[] offsets, int first, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = KeyHash.of(bytes, offsets[first + i], offsets[first + i + 1]);
+        }
     }
 
     @Override
     public void add(Block block, int from, int to) {
-        makeRoom(to - from);
-        long[] hashes = ((HashBlock) block).hashes;
-        int slot = 2 * size;
-        for (int entry = from; entry < to; entry++) {
-            records[slot++] = hashes[entry];
-            records[slot++] = block.ordinals[entry];
+        fromBlocks = true;
+        if (ordinals.length < size + to - from) {
+            ordinals = Arrays.copyOf(ordinals, 2 * size + to - from);
+        }
+        System.arraycopy(block.ordinals, from, ordinals, size, to - from);
+        deal(((HashBlock) block).hashes, from, to);
+    }
+
+    private void deal(long[] source, int from, int to) {
+        while ((long) size + to - from > 1L << indexBits()) {
+            splitPartitions();
+        }
+        int indexBits = indexBits();
+        int partitionShift = KeyHash.BITS - partitionBits;
+        int firstIndex = size - from;
+        for (int i = from; i < to; i++) {
+            append((int) (source[i] >>> partitionShift), source[i] << indexBits | (firstIndex + i));
         }
         size += to - from;
     }
 
-    private void makeRoom(int count) {
-        if (records.length < 2 * (size + count)) {
-            records = Arrays.copyOf(records, 2 * (size + Math.max(count, size / 2)));
+    private void append(int partition, long record) {
+        int slot = sizes[partition]++;
+        if (slot == partitions[partition].length) {
+            partitions[partition] = Arrays.copyOf(partitions[partition], slot + slot / 2 + 8);
+        }
+        partitions[partition][slot] = record;
+    }
+
+    /** Gives the index one more bit. */
+    private void splitPartitions() {
+        long indexMask = (1L << indexBits()) - 1;
+        long[][] old = partitions;
+        int[] oldSizes = sizes;
+        partitions = new long[0][];
+        usePartitions(partitionBits + 1);
+        for (int partition = 0; partition < oldSizes.length; partition++) {
+            for (int i = 0; i < oldSizes[partition]; i++) {
+                long record = old[partition][i];
+                append(2 * partition + (int) (record >>> 63), (record & ~indexMask) << 1 | (record & indexMask));
+            }
         }
     }
 
-    @Override
-    public void drain() {
-        sort.sort(records, 0, size);
-        encoder.add(records, size);
-        size = 0;
+    private int indexBits() {
+        return SPARE_BITS + partitionBits;
     }
 
     @Override
-    public void closeBlock() {
-        encoder.flush();
+    public void drainTo(BlockEncoder encoder) {
+        for (int partition = 0; partition < sizes.length; partition++) {
+            sort.sort(partitions[partition], 0, sizes[partition], indexBits());
+            drain(partition, (HashEncoder) encoder);
+        }
+        usePartitions(0);
+        size = 0;
+    }
+
+    private void drain(int partition, HashEncoder encoder) {
+        long[] records = partitions[partition];
+        long topBits = (long) partition << (KeyHash.BITS - partitionBits);
+        int indexBits = indexBits();
+        long indexMask = (1L << indexBits) - 1;
+        for (int from = 0; from < sizes[partition]; ) {
+            int count = encoder.reserve(sizes[partition] - from);
+            long[] hashesOut = encoder.hashes;
+            long[] ordinalsOut = encoder.ordinals;
+            int at = encoder.size;
+            for (int i = 0; i < count; i++) {
+                long record = records[from + i];
+                int index = (int) (record & indexMask);
+                hashesOut[at + i] = topBits | record >>> indexBits;
+                ordinalsOut[at + i] = fromBlocks ? ordinals[index] : firstRowOrdinal + index;
+            }
+            encoder.filled(count);
+            from += count;
+        }
     }
 }

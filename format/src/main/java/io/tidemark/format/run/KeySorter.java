@@ -2,15 +2,15 @@ package io.tidemark.format.run;
 
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.sort.KeySort;
+import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 
 /** Sorts entries of the sorted layout. In a merge it sorts each input's keys once, and their ordinals follow them. */
 final class KeySorter implements EntrySorter {
     private static final int BATCH = 512;
 
-    private final SortedEncoder encoder;
     private final KeySort sort = new KeySort();
-    private byte[] keyBytes = new byte[KeySort.PADDING];
+    private byte[] keyBytes = new byte[PaddedBytes.PADDING];
     private int[] keyOffsets = {0};
     private int keys;
 
@@ -22,10 +22,6 @@ final class KeySorter implements EntrySorter {
     private int[] ordinals = {};
     private int entries;
 
-    KeySorter(SortedEncoder encoder) {
-        this.encoder = encoder;
-    }
-
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {
         return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * (to - from) + rows.offsets()[to] - rows.offsets()[from];
@@ -34,7 +30,9 @@ final class KeySorter implements EntrySorter {
     @Override
     public void reserve(int count, KeyBatch like) {
         long bytes = (long) (like.offsets()[like.count()] - like.offsets()[0]) * count / like.count();
-        makeRoom(count, Math.toIntExact(bytes + bytes / 16));
+        if (keyOffsets.length <= count || keyBytes.length < bytes + PaddedBytes.PADDING) {
+            makeRoom(count + count / 16, Math.toIntExact(bytes + bytes / 16));
+        }
     }
 
     @Override
@@ -79,25 +77,25 @@ final class KeySorter implements EntrySorter {
             keyOffsets = Arrays.copyOf(keyOffsets, keys + Math.max(count, keys / 2) + 1);
         }
         int used = keyOffsets[keys];
-        if (keyBytes.length - used - KeySort.PADDING < bytes) {
-            keyBytes = Arrays.copyOf(keyBytes, Math.addExact(used, Math.max(bytes, used / 2) + KeySort.PADDING));
+        if (keyBytes.length - used - PaddedBytes.PADDING < bytes) {
+            keyBytes = Arrays.copyOf(keyBytes, Math.addExact(used, Math.max(bytes, used / 2) + PaddedBytes.PADDING));
         }
     }
 
     @Override
-    public void drain() {
+    public void drainTo(BlockEncoder encoder) {
         sort.sort(keyBytes, keyOffsets, keys);
         if (entries == 0) {
-            drainRows();
+            drainRows((SortedEncoder) encoder);
         } else {
-            drainBlocks();
+            drainBlocks((SortedEncoder) encoder);
         }
         keys = 0;
         entries = 0;
     }
 
     /** Keys are fetched a batch at a time, in loops with no branch, so that their cache misses overlap. */
-    private void drainRows() {
+    private void drainRows(SortedEncoder encoder) {
         int capacity = Math.min(keys, BATCH) + 1;
         int[] rowOrdinals = new int[capacity];
         int[] groupStarts = new int[capacity];
@@ -129,7 +127,7 @@ final class KeySorter implements EntrySorter {
         }
     }
 
-    private void drainBlocks() {
+    private void drainBlocks(SortedEncoder encoder) {
         for (int rank = 0; rank < keys; rank++) {
             int key = sort.index(rank);
             if (sort.startsGroup(rank) == 1) {
@@ -137,10 +135,5 @@ final class KeySorter implements EntrySorter {
             }
             encoder.add(ordinals, firstEntries[key], firstEntries[key + 1]);
         }
-    }
-
-    @Override
-    public void closeBlock() {
-        encoder.close();
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.format.key.KeyBatch;
 final class PieceWriter {
     private final ShardWriter shards;
     private final EntrySorter sorter;
+    private final BlockEncoder encoder;
     private final long sortBytes;
     private final int totalRows;
     private int rows;
@@ -13,6 +14,7 @@ final class PieceWriter {
     private int spills;
 
     PieceWriter(ShardWriter shards, EntrySorter sorter, long sortBytes, int totalRows) {
+        this.encoder = shards.encoder();
         this.shards = shards;
         this.sorter = sorter;
         this.sortBytes = sortBytes;
@@ -50,8 +52,8 @@ final class PieceWriter {
     }
 
     private void spill() {
-        sorter.drain();
-        sorter.closeBlock();
+        sorter.drainTo(encoder);
+        encoder.finish();
         shards.endShard();
         bufferedBytes = 0;
         spills++;

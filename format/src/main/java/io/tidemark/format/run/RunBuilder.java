@@ -8,6 +8,7 @@ public final class RunBuilder {
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final DirectoryBuilder directory;
     private final EntrySorter sorter;
+    private final BlockEncoder encoder;
     private int rows;
 
     public RunBuilder(Layout layout) {
@@ -16,7 +17,8 @@ public final class RunBuilder {
 
     RunBuilder(Layout layout, RunLimits limits) {
         directory = new DirectoryBuilder(layout, false);
-        sorter = EntrySorter.of(layout, this::append, limits, false);
+        sorter = EntrySorter.of(layout);
+        encoder = BlockEncoder.of(layout, this::append, limits, false);
     }
 
     public void add(KeyBatch keys) {
@@ -25,8 +27,8 @@ public final class RunBuilder {
     }
 
     public EncodedShard finish() {
-        sorter.drain();
-        sorter.closeBlock();
+        sorter.drainTo(encoder);
+        encoder.finish();
         bytes.writeBytes(directory.seal());
         return new EncodedShard(bytes.toByteArray());
     }

@@ -45,7 +45,8 @@ public final class RunMerger {
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
         int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
         try (ShardWriter writer = new ShardWriter(store, newLocation, layout, limits, false)) {
-            EntrySorter sorter = EntrySorter.of(layout, writer, limits, false);
+            EntrySorter sorter = EntrySorter.of(layout);
+            BlockEncoder encoder = writer.encoder();
             do {
                 for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
                     BlockStart passed = starts.remove();
@@ -53,9 +54,9 @@ public final class RunMerger {
                 }
                 Cut bound = starts.isEmpty() ? range.to() : starts.element().floor();
                 cursors.forEach(cursor -> cursor.moveBelow(bound, sorter));
-                sorter.drain();
+                sorter.drainTo(encoder);
             } while (!starts.isEmpty());
-            sorter.closeBlock();
+            encoder.finish();
             writer.endShard();
             return writer.shards();
         }

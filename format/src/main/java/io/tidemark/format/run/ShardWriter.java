@@ -3,6 +3,7 @@ package io.tidemark.format.run;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardWriter implements BlockSink, AutoCloseable {
     private static final int MAX_BLOCK_BYTES = 512 << 20;
     private static final int MAX_FLOOR_BYTES = 1 << 20;
+    private static final int WRITE_BYTES = 256 << 10;
 
     private record Open(String location, Upload upload, DirectoryBuilder directory) {}
 
@@ -21,6 +23,8 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private final List<Shard> shards = new ArrayList<>();
     private final boolean piece;
     private @Nullable Open open;
+    private byte[] pending = {};
+    private int pendingBytes;
 
     ShardWriter(ObjectStore store, Supplier<String> newLocation, Layout layout, RunLimits limits, boolean piece) {
         this.store = store;
@@ -30,6 +34,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         this.piece = piece;
     }
 
+    /** An encoder whose blocks come here. */
+    BlockEncoder encoder() {
+        return BlockEncoder.of(layout, this, limits, piece);
+    }
+
     @Override
     public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
         if (open == null) {
@@ -37,7 +46,10 @@ final class ShardWriter implements BlockSink, AutoCloseable {
             open = new Open(location, store.upload(location), new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
-        open.upload().write(bytes, 0, length);
+        buffer(bytes, length);
+        if (pendingBytes >= WRITE_BYTES) {
+            writePending(open);
+        }
         directory.add(bytes, length, entries, floor, last);
         if (directory.blocks() >= limits.shardBlocks()
                 || directory.blockBytes() >= MAX_BLOCK_BYTES
@@ -52,11 +64,25 @@ final class ShardWriter implements BlockSink, AutoCloseable {
             return;
         }
         byte[] sealed = ending.directory().seal();
-        ending.upload().write(sealed, 0, sealed.length);
+        buffer(sealed, sealed.length);
+        writePending(ending);
         ending.upload().finish();
         close();
         long length = (long) ending.directory().blockBytes() + sealed.length;
         shards.add(Directory.parse(sealed, length, ending.location()).describe(ending.location(), 0));
+    }
+
+    private void buffer(byte[] bytes, int length) {
+        if (pending.length < pendingBytes + length) {
+            pending = Arrays.copyOf(pending, 2 * pendingBytes + length);
+        }
+        System.arraycopy(bytes, 0, pending, pendingBytes, length);
+        pendingBytes += length;
+    }
+
+    private void writePending(Open shard) {
+        shard.upload().write(pending, 0, pendingBytes);
+        pendingBytes = 0;
     }
 
     List<Shard> shards() {

@@ -2,6 +2,7 @@ package io.tidemark.format.run;
 
 import com.github.luben.zstd.Zstd;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -84,16 +85,16 @@ final class SortedBlock extends Block {
             suffixes = decompress(Arrays.copyOfRange(bytes, at, at + zstdLength), suffixBytes);
             at = 0;
         }
-        if (keyBytes.length < total) {
-            keyBytes = new byte[(int) (total + total / 4)];
+        if (keyBytes.length < total + PaddedBytes.PADDING) {
+            keyBytes = new byte[(int) (total + total / 4) + PaddedBytes.PADDING];
         }
         int previous = 0;
         int end = 0;
         for (int key = 0; key < keys; key++) {
             int shared = (int) sharedLengths[key];
             int suffix = (int) suffixLengths[key];
-            System.arraycopy(keyBytes, previous, keyBytes, end, shared);
-            System.arraycopy(suffixes, at, keyBytes, end + shared, suffix);
+            PaddedBytes.copy(keyBytes, previous, keyBytes, end, shared);
+            PaddedBytes.copy(suffixes, at, keyBytes, end + shared, suffix);
             at += suffix;
             previous = end;
             end += shared + suffix;
@@ -105,7 +106,9 @@ final class SortedBlock extends Block {
         if (Zstd.getFrameContentSize(frame) != length) {
             throw new IllegalArgumentException("its compressed keys have the wrong length");
         }
-        return Zstd.decompress(frame, Math.toIntExact(length));
+        byte[] padded = new byte[Math.toIntExact(length + PaddedBytes.PADDING)];
+        Zstd.decompress(padded, frame);
+        return padded;
     }
 
     @Override

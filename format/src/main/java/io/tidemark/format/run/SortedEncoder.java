@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import com.github.luben.zstd.Zstd;
+import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 
 /**
@@ -9,10 +10,10 @@ import java.util.Arrays;
  *
  * <pre>
  * block = keys:u16le sharedLengths:stream suffixLengths:stream entriesLessOne:stream ordinalGaps:stream
- *         zstdLength:u32le suffixes zero:8    (zstdLength is 0 if the suffixes are plain; see {@link Bits})
+ *         zstdLength:u32le suffixes zero:16    (zstdLength is 0 if the suffixes are plain; see {@link Bits})
  * </pre>
  */
-final class SortedEncoder {
+final class SortedEncoder implements BlockEncoder {
     static final int MAX_KEY_BYTES_PER_BLOCK = 32 * 1024;
 
     // Below this, the ordinals outweigh the keys, and compression costs more time than it saves space.
@@ -46,35 +47,44 @@ final class SortedEncoder {
         this.compress = compress;
     }
 
-    /** Sets the key of the ordinals that follow, of which there must be at least one. */
+    /** Sets the key of the ordinals that follow, of which there must be at least one. Takes {@link PaddedBytes}. */
     void key(byte[] source, int start, int end) {
         int length = end - start;
         boolean firstEver = keyLength < 0;
-        int shared = firstEver ? 0 : Arrays.mismatch(key, 0, keyLength, source, start, end);
-        if (shared < 0) {
+        int shared = firstEver ? 0 : PaddedBytes.shared(key, 0, source, start, Math.min(length, keyLength));
+        if (shared == length && length == keyLength) {
             return;
         }
         if (size == blockEntries || keyBytes + length > MAX_KEY_BYTES_PER_BLOCK) {
             flush();
         }
-        if (key.length < length) {
-            key = new byte[2 * length];
+        if (key.length < length + PaddedBytes.PADDING) {
+            key = new byte[2 * length + PaddedBytes.PADDING];
         }
-        System.arraycopy(source, start, key, 0, length);
+        PaddedBytes.copy(source, start, key, 0, length);
         keyLength = length;
         if (size == 0) {
             floor = new Cut(Arrays.copyOf(key, firstEver ? length : shared + 1), 0);
             shared = 0;
         }
-        storeKey(shared);
+        storeKey(source, start, shared);
     }
 
     void add(int[] ordinals, int from, int to) {
+        if (to - from == 1 && size < Math.min(blockEntries, gaps.length)) {
+            gaps[size++] = ordinals[from] - previousOrdinal;
+            previousOrdinal = ordinals[from];
+        } else {
+            addMany(ordinals, from, to);
+        }
+    }
+
+    private void addMany(int[] ordinals, int from, int to) {
         for (int next = from; next < to; ) {
             if (size == blockEntries) {
                 flush();
                 floor = new Cut(Arrays.copyOf(key, keyLength), ordinals[next]);
-                storeKey(0);
+                storeKey(key, 0, 0);
             }
             int taken = Math.min(to - next, blockEntries - size);
             if (gaps.length < size + taken) {
@@ -91,17 +101,17 @@ final class SortedEncoder {
         }
     }
 
-    private void storeKey(int shared) {
+    private void storeKey(byte[] source, int start, int shared) {
         int suffix = keyLength - shared;
         if (keys == sharedLengths.length) {
             sharedLengths = Arrays.copyOf(sharedLengths, 2 * keys + 4);
             suffixLengths = Arrays.copyOf(suffixLengths, sharedLengths.length);
             firstEntries = Arrays.copyOf(firstEntries, sharedLengths.length);
         }
-        if (suffixes.length < suffixBytes + suffix) {
-            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix);
+        if (suffixes.length < suffixBytes + suffix + PaddedBytes.PADDING) {
+            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + PaddedBytes.PADDING);
         }
-        System.arraycopy(key, shared, suffixes, suffixBytes, suffix);
+        PaddedBytes.copy(source, start + shared, suffixes, suffixBytes, suffix);
         sharedLengths[keys] = shared;
         suffixLengths[keys] = suffix;
         firstEntries[keys++] = size;
@@ -110,8 +120,8 @@ final class SortedEncoder {
         previousOrdinal = 0;
     }
 
-    /** Ends the block. Any key may follow. */
-    void close() {
+    @Override
+    public void finish() {
         flush();
         keyLength = -1;
     }
@@ -120,7 +130,7 @@ final class SortedEncoder {
         if (size == 0) {
             return;
         }
-        int bound = 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 3 * Bits.PADDING;
+        int bound = 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 2 * PaddedBytes.PADDING;
         if (bytes.length < bound) {
             bytes = new byte[bound + bound / 4];
         }
@@ -133,8 +143,9 @@ final class SortedEncoder {
         at = Bits.writeStream(suffixLengths, 0, keys, bytes, at);
         at = Bits.writeStream(entriesLessOne, 0, keys, bytes, at);
         at = writeSuffixes(Bits.writeStream(gaps, 0, size, bytes, at));
-        Bits.putLong(bytes, at, 0);
-        sink.accept(bytes, at + Bits.PADDING, size, floor, new Cut(Arrays.copyOf(key, keyLength), previousOrdinal));
+        Arrays.fill(bytes, at, at + PaddedBytes.PADDING, (byte) 0);
+        sink.accept(
+                bytes, at + PaddedBytes.PADDING, size, floor, new Cut(Arrays.copyOf(key, keyLength), previousOrdinal));
         size = 0;
         keys = 0;
         keyBytes = 0;

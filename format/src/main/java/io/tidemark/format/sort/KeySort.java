@@ -1,67 +1,83 @@
 package io.tidemark.format.sort;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Orders byte strings of any length, stably, and finds the equal ones. It sorts on a window of 11 bytes, and moves the
- * window on, past any shared prefix, only for keys that still tie.
- *
- * <pre>record = window:11 bytesLeft:u8 startsGroup:1bit index:31bits</pre>
+ * Orders byte strings of any length, stably, and finds the equal ones. It sorts records that hold a window of each key
+ * and its index, and moves the window on, past any shared prefix, only for keys that still tie.
  */
 public final class KeySort {
-    /** Bytes that must be readable after the last key. */
-    public static final int PADDING = 16;
     /** Peak memory for each key. */
-    public static final int BYTES_PER_KEY = 32;
+    public static final int BYTES_PER_KEY = 2 * Long.BYTES;
 
-    private static final VarHandle BIG_ENDIAN_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int WINDOW = 11;
-    private static final int CONTINUES = WINDOW + 1;
-    private static final long[] FIRST_WORD_MASKS = leadingByteMasks(0, Long.BYTES);
-    private static final long[] SECOND_WORD_MASKS = leadingByteMasks(Long.BYTES, WINDOW);
-    private static final int STARTS_GROUP_BIT = 31;
+    // For fewer keys, setting up a code costs more than it saves.
+    private static final int CODE_FROM_KEYS = 512;
+    private static final int PLAIN_WINDOW = 3;
+    private static final int MAX_LEFT = WindowCode.MAX_WINDOW + 1;
+    private static final long[] LEADING_BYTES = IntStream.rangeClosed(0, MAX_LEFT)
+            .mapToLong(bytes -> bytes >= Long.BYTES ? -1 : ~(-1L >>> Byte.SIZE * bytes))
+            .toArray();
 
     private final RecordSort recordSort = new RecordSort();
+    private @Nullable WindowCode code;
+    // While sorting: the window's code, then the index. Afterwards: the index, with the top bit set on a new key.
     private long[] records = {};
+    private int indexBits;
+    private int indexMask;
     // Triples of from, to and depth. Recursion would overflow the stack on keys that are prefixes of each other.
     private int[] ties = new int[12];
     private int tiesLength;
 
-    /** Key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. */
+    /** Key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. The bytes are {@link PaddedBytes padded}. */
     public void sort(byte[] bytes, int[] offsets, int count) {
-        if (records.length < 2 * count) {
-            records = new long[Math.max(2 * count, records.length + records.length / 2)];
+        if (records.length < count) {
+            records = new long[count + count / 16];
+        }
+        if (count == 0) {
+            return;
         }
         for (int i = 0; i < count; i++) {
-            records[2 * i + 1] = i;
+            records[i] = i;
         }
-        if (count > 0) {
-            pushTie(0, count, 0);
-        }
+        indexBits = RecordSort.width(count - 1);
+        indexMask = (int) ((1L << indexBits) - 1);
+        pushTie(0, count, 0);
         while (tiesLength > 0) {
             int depth = ties[--tiesLength];
             int to = ties[--tiesLength];
             int from = ties[--tiesLength];
-            depth += sharedBytes(bytes, offsets, from, to, depth);
-            loadWindows(bytes, offsets, from, to, depth);
-            recordSort.sort(records, from, to);
-            markGroups(from, to, depth);
+            sortWindow(bytes, offsets, from, to, depth + sharedBytes(bytes, offsets, from, to, depth));
         }
     }
 
     /** The index of the key that has this place in the order. */
     public int index(int rank) {
-        return (int) records[2 * rank + 1] & Integer.MAX_VALUE;
+        return (int) records[rank] & indexMask;
     }
 
     /** 1 if the key at this place differs from the one before it, else 0, so that callers can count without a branch. */
     public int startsGroup(int rank) {
-        return (int) records[2 * rank + 1] >>> STARTS_GROUP_BIT;
+        return (int) (records[rank] >>> 63);
+    }
+
+    private void sortWindow(byte[] bytes, int[] offsets, int from, int to, int depth) {
+        int window = PLAIN_WINDOW;
+        int longest;
+        if (to - from < CODE_FROM_KEYS) {
+            longest = loadPlain(bytes, offsets, from, to, depth);
+        } else {
+            code = code == null ? new WindowCode() : code;
+            longest = survey(code, bytes, offsets, from, to, depth);
+            window = code.fit(Long.SIZE - indexBits);
+            loadCoded(code, bytes, offsets, from, to, depth);
+        }
+        recordSort.sort(records, from, to, indexBits);
+        markGroups(from, to);
+        if (longest > window) {
+            findTies(offsets, from, to, depth + window);
+        }
     }
 
     private int sharedBytes(byte[] bytes, int[] offsets, int from, int to, int depth) {
@@ -69,44 +85,71 @@ public final class KeySort {
         int shared = offsets[index(from) + 1] - first;
         for (int rank = from + 1; rank < to && shared > 0; rank++) {
             int start = offsets[index(rank)] + depth;
-            int end = Math.min(offsets[index(rank) + 1], start + shared);
-            int mismatch = Arrays.mismatch(bytes, first, first + shared, bytes, start, end);
-            shared = mismatch < 0 ? shared : mismatch;
+            shared = PaddedBytes.shared(bytes, first, bytes, start, Math.min(shared, offsets[index(rank) + 1] - start));
         }
         return shared;
     }
 
-    private void loadWindows(byte[] bytes, int[] offsets, int from, int to, int depth) {
+    /** Returns the most bytes that a key has left, as far as it matters. So does {@link #survey}. */
+    private int loadPlain(byte[] bytes, int[] offsets, int from, int to, int depth) {
+        int longest = 0;
         for (int rank = from; rank < to; rank++) {
             int index = index(rank);
             int start = offsets[index] + depth;
-            int left = Math.min(offsets[index + 1] - start, CONTINUES);
-            records[2 * rank] = (long) BIG_ENDIAN_LONG.get(bytes, start) & FIRST_WORD_MASKS[left];
-            records[2 * rank + 1] = ((long) BIG_ENDIAN_LONG.get(bytes, start + Long.BYTES) & SECOND_WORD_MASKS[left])
-                    | (long) left << Integer.SIZE
-                    | index;
+            int left = Math.min(offsets[index + 1] - start, PLAIN_WINDOW + 1);
+            long window = PaddedBytes.word(bytes, start) & LEADING_BYTES[Math.min(left, PLAIN_WINDOW)];
+            records[rank] = window | (long) left << Integer.SIZE | index;
+            longest = Math.max(longest, left);
+        }
+        return longest;
+    }
+
+    private int survey(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
+        windowCode.clear();
+        int longest = 0;
+        for (int rank = from; rank < to; rank++) {
+            int index = index(rank);
+            int start = offsets[index] + depth;
+            int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
+            windowCode.see(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left);
+            longest = Math.max(longest, left);
+        }
+        return longest;
+    }
+
+    private void loadCoded(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
+        for (int rank = from; rank < to; rank++) {
+            int index = index(rank);
+            int start = offsets[index] + depth;
+            int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
+            records[rank] =
+                    windowCode.of(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left) << indexBits | index;
         }
     }
 
-    private void markGroups(int from, int to, int depth) {
-        long[] sorted = records;
-        sorted[2 * from + 1] |= 1L << STARTS_GROUP_BIT;
+    private void markGroups(int from, int to) {
+        long previous = -1;
+        for (int rank = from; rank < to; rank++) {
+            long window = records[rank] >>> indexBits;
+            long difference = window ^ previous;
+            records[rank] = ((difference | -difference) & Long.MIN_VALUE) | index(rank);
+            previous = window;
+        }
+    }
+
+    /** Finds the groups whose keys go on past {@code depth}. A group's keys all do, or none does. */
+    private void findTies(int[] offsets, int from, int to, int depth) {
         for (int rank = from + 1; rank < to; rank++) {
-            long difference = differenceFromPrevious(sorted, rank);
-            sorted[2 * rank + 1] |= ((difference | -difference) >>> 63) << STARTS_GROUP_BIT;
-            if ((byte) (sorted[2 * rank + 1] >>> Integer.SIZE) == CONTINUES && difference == 0) {
+            if (startsGroup(rank) == 0) {
                 int start = rank - 1;
-                while (rank + 1 < to && differenceFromPrevious(sorted, rank + 1) == 0) {
+                while (rank < to && startsGroup(rank) == 0) {
                     rank++;
                 }
-                pushTie(start, rank + 1, depth + WINDOW);
+                if (offsets[index(start) + 1] - offsets[index(start)] > depth) {
+                    pushTie(start, rank, depth);
+                }
             }
         }
-    }
-
-    private static long differenceFromPrevious(long[] sorted, int rank) {
-        return (sorted[2 * rank] ^ sorted[2 * rank - 2])
-                | ((sorted[2 * rank + 1] ^ sorted[2 * rank - 1]) & RecordSort.SECOND_WORD_KEY);
     }
 
     private void pushTie(int from, int to, int depth) {
@@ -116,13 +159,5 @@ public final class KeySort {
         ties[tiesLength++] = from;
         ties[tiesLength++] = to;
         ties[tiesLength++] = depth;
-    }
-
-    /** By the bytes that a key has left: which bits of the word that holds window bytes {@code from} to {@code to}. */
-    private static long[] leadingByteMasks(int from, int to) {
-        return IntStream.rangeClosed(0, CONTINUES)
-                .map(left -> Math.min(left, to) - from)
-                .mapToLong(kept -> kept <= 0 ? 0 : -1L << (Long.SIZE - Byte.SIZE * kept))
-                .toArray();
     }
 }

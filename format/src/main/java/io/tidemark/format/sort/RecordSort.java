@@ -1,110 +1,129 @@
 package io.tidemark.format.sort;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * A stable most-significant-digit radix sort of 128-bit records that lie in a {@code long[]}, two words each. The
- * first 96 bits are an unsigned key, and the last 32 are a payload that must ascend among equal keys.
+ * A radix sort of unsigned 64-bit records. The low bits of a record are a payload that already ascends among equal
+ * keys, so stable passes over the key bits are enough.
+ *
+ * <p>Large inputs are split by their top digit until a part fits the CPU's cache. A part is then sorted from its lowest
+ * digit up, which mispredicts no branch. If that takes too many passes, only two digits are sorted, and the few records
+ * that they leave out of order are put right afterwards.
  */
 public final class RecordSort {
-    public static final long SECOND_WORD_KEY = 0xFFFF_FFFF_0000_0000L;
+    private static final int INSERTION_LIMIT = 24;
+    private static final int CACHED_RECORDS = 1 << 16;
+    private static final int MAX_DIGIT_BITS = 11;
+    private static final int MAX_PASSES = 3;
 
-    private static final int INSERTION_LIMIT = 20;
-    // More output streams than 2^11 thrash the caches; text may use wider digits, since it fills few of their buckets.
-    private static final int VARYING_BITS_PER_DIGIT = 11;
-    private static final int MAX_DIGIT_BITS = 16;
+    private long[] spare = {};
+    private long[] afterFirstPass = {};
+    private long[] afterSecondPass = {};
+    private int[] counts = {};
+    private long keyMask;
 
-    private final List<int[]> bucketEndsByLevel = new ArrayList<>();
-    private long[] scratch = {};
-
-    /** Sorts records {@code from} to {@code to}, using as much scratch memory again. */
-    public void sort(long[] records, int from, int to) {
-        if (to - from > INSERTION_LIMIT && scratch.length < 2 * to) {
-            scratch = new long[records.length];
+    /** May take as much memory again as the records do, and keeps it for the next call. */
+    public void sort(long[] records, int from, int to, int payloadBits) {
+        if (to - from > CACHED_RECORDS && spare.length < to) {
+            spare = new long[records.length];
         }
-        sort(records, scratch, records, from, to, 0);
+        keyMask = -1L << payloadBits;
+        sort(records, spare, records, from, to);
     }
 
-    /** Passes alternate between two arrays; the result goes to {@code home}, which is one of them. */
-    private void sort(long[] source, long[] spare, long[] home, int from, int to, int level) {
+    /** Splits alternate between two arrays; the result goes to {@code home}, which is one of them. */
+    private void sort(long[] source, long[] other, long[] home, int from, int to) {
         if (to - from <= INSERTION_LIMIT) {
             insert(source, home, from, to);
             return;
         }
-        int word = 0;
-        long varying = varyingBits(source, 0, from, to);
-        if (varying == 0) {
-            word = 1;
-            varying = varyingBits(source, 1, from, to) & SECOND_WORD_KEY;
-        }
+        long varying = varyingBits(source, from, to) & keyMask;
         if (varying == 0) {
             if (source != home) {
-                System.arraycopy(source, 2 * from, home, 2 * from, 2 * (to - from));
+                System.arraycopy(source, from, home, from, to - from);
             }
-            return;
+        } else if (to - from <= CACHED_RECORDS) {
+            sortInCache(source, home, from, to, varying);
+        } else {
+            split(source, other, home, from, to, varying);
         }
-        int shift = digitShift(varying, to - from);
-        int buckets = 1 << (Long.SIZE - Long.numberOfLeadingZeros(varying) - shift);
-        int[] ends = zeroedBuckets(level, buckets);
-        count(source, word, shift, buckets - 1, ends, from, to);
-        scatter(source, spare, word, shift, buckets - 1, ends, from, to);
+    }
 
-        // Neighbouring small buckets share one insertion sort.
-        int unsorted = from;
+    private void split(long[] source, long[] other, long[] home, int from, int to, long varying) {
+        int shift = Math.max(Long.numberOfTrailingZeros(varying), width(varying) - MAX_DIGIT_BITS);
+        int[] ends = new int[1 << (width(varying) - shift)];
+        count(source, from, to, shift, ends.length - 1, ends, from);
+        scatter(source, from, to, shift, ends.length - 1, ends, other);
         int start = from;
-        for (int bucket = 0; bucket < buckets; bucket++) {
-            int end = ends[bucket];
-            if (end - start > INSERTION_LIMIT) {
-                insert(spare, home, unsorted, start);
-                sort(spare, source, home, start, end, level + 1);
-                unsorted = end;
-            }
+        for (int end : ends) {
+            sort(other, source, home, start, end);
             start = end;
         }
-        insert(spare, home, unsorted, to);
     }
 
-    private static long varyingBits(long[] records, int word, int from, int to) {
-        long first = records[2 * from + word];
-        long varying = 0;
-        for (int i = 2 * from + word; i < 2 * to; i += 2) {
-            varying |= records[i] ^ first;
+    private void sortInCache(long[] source, long[] home, int from, int to, long varying) {
+        int size = to - from;
+        int maxDigit = Math.min(MAX_DIGIT_BITS, width(size));
+        int bits = width(varying) - Long.numberOfTrailingZeros(varying);
+        boolean partly = bits > MAX_PASSES * maxDigit;
+        int passes = partly ? 2 : (bits + maxDigit - 1) / maxDigit;
+        int digit = partly ? Math.min(maxDigit, width(size) / 2 + 3) : (bits + passes - 1) / passes;
+        int shift = partly ? width(varying) - 2 * digit : Long.numberOfTrailingZeros(varying);
+        if (afterFirstPass.length < size) {
+            afterFirstPass = new long[Math.min(CACHED_RECORDS, 2 * size)];
+            afterSecondPass = new long[afterFirstPass.length];
+            counts = new int[1 << Math.min(MAX_DIGIT_BITS, width(afterFirstPass.length))];
         }
-        return varying;
+        pass(source, from, to, shift, digit, afterFirstPass, 0);
+        switch (passes) {
+            case 1 -> System.arraycopy(afterFirstPass, 0, home, from, size);
+            case 2 -> pass(afterFirstPass, 0, size, shift + digit, digit, home, from);
+            default -> {
+                pass(afterFirstPass, 0, size, shift + digit, digit, afterSecondPass, 0);
+                pass(afterSecondPass, 0, size, shift + 2 * digit, digit, home, from);
+            }
+        }
+        if (partly) {
+            repair(home, from, to, shift);
+        }
     }
 
-    /** The digit runs from the highest varying bit down to the bit that this returns. */
-    private static int digitShift(long varying, int count) {
-        int top = Long.SIZE - Long.numberOfLeadingZeros(varying);
-        int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
-        int lowest = Math.max(Long.numberOfTrailingZeros(varying), top - Math.min(MAX_DIGIT_BITS, countBits));
-        int wanted = countBits <= VARYING_BITS_PER_DIGIT + 2 ? countBits : VARYING_BITS_PER_DIGIT;
-        int shift = Math.max(lowest, top - wanted);
-        while (shift > lowest && Long.bitCount(varying >>> shift) < wanted) {
-            shift--;
+    /** Finishes records that are in order by their bits from {@code shift} up. */
+    private void repair(long[] records, int from, int to, int shift) {
+        for (int i = nextInversion(records, from + 1, to); i < to; i = nextInversion(records, i + 1, to)) {
+            long prefix = records[i] >>> shift;
+            int start = i - 1;
+            while (start > from && records[start - 1] >>> shift == prefix) {
+                start--;
+            }
+            while (i + 1 < to && records[i + 1] >>> shift == prefix) {
+                i++;
+            }
+            sort(records, spare, records, start, i + 1);
         }
-        return shift;
     }
 
-    private int[] zeroedBuckets(int level, int buckets) {
-        if (level == bucketEndsByLevel.size()) {
-            bucketEndsByLevel.add(new int[buckets]);
-        } else if (bucketEndsByLevel.get(level).length < buckets) {
-            bucketEndsByLevel.set(level, new int[buckets]);
-        } else {
-            Arrays.fill(bucketEndsByLevel.get(level), 0, buckets, 0);
+    private static int nextInversion(long[] records, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (precedes(records[i], records[i - 1])) {
+                return i;
+            }
         }
-        return bucketEndsByLevel.get(level);
+        return to;
+    }
+
+    private void pass(long[] source, int from, int to, int shift, int bits, long[] target, int targetFrom) {
+        Arrays.fill(counts, 0, 1 << bits, 0);
+        count(source, from, to, shift, (1 << bits) - 1, counts, targetFrom);
+        scatter(source, from, to, shift, (1 << bits) - 1, counts, target);
     }
 
     /** Leaves each bucket's start in {@code starts}. */
-    private static void count(long[] records, int word, int shift, int mask, int[] starts, int from, int to) {
-        for (int i = 2 * from + word; i < 2 * to; i += 2) {
+    private static void count(long[] records, int from, int to, int shift, int mask, int[] starts, int firstStart) {
+        for (int i = from; i < to; i++) {
             starts[(int) (records[i] >>> shift) & mask]++;
         }
-        int start = from;
+        int start = firstStart;
         for (int bucket = 0; bucket <= mask; bucket++) {
             int size = starts[bucket];
             starts[bucket] = start;
@@ -112,33 +131,39 @@ public final class RecordSort {
         }
     }
 
-    private static void scatter(
-            long[] source, long[] target, int word, int shift, int mask, int[] next, int from, int to) {
-        for (int i = 2 * from; i < 2 * to; i += 2) {
-            int slot = 2 * next[(int) (source[i + word] >>> shift) & mask]++;
-            target[slot] = source[i];
-            target[slot + 1] = source[i + 1];
+    private static void scatter(long[] source, int from, int to, int shift, int mask, int[] next, long[] target) {
+        for (int i = from; i < to; i++) {
+            long record = source[i];
+            target[next[(int) (record >>> shift) & mask]++] = record;
         }
+    }
+
+    private static long varyingBits(long[] records, int from, int to) {
+        long first = records[from];
+        long varying = 0;
+        for (int i = from; i < to; i++) {
+            varying |= records[i] ^ first;
+        }
+        return varying;
     }
 
     private static void insert(long[] source, long[] target, int from, int to) {
-        for (int i = 2 * from; i < 2 * to; i += 2) {
-            long first = source[i];
-            long second = source[i + 1];
+        for (int i = from; i < to; i++) {
+            long record = source[i];
             int slot = i;
-            while (slot > 2 * from && precedes(first, second, target[slot - 2], target[slot - 1])) {
-                target[slot] = target[slot - 2];
-                target[slot + 1] = target[slot - 1];
-                slot -= 2;
+            for (; slot > from && precedes(record, target[slot - 1]); slot--) {
+                target[slot] = target[slot - 1];
             }
-            target[slot] = first;
-            target[slot + 1] = second;
+            target[slot] = record;
         }
     }
 
-    private static boolean precedes(long first, long second, long otherFirst, long otherSecond) {
-        return first == otherFirst
-                ? Long.compareUnsigned(second, otherSecond) < 0
-                : Long.compareUnsigned(first, otherFirst) < 0;
+    private static boolean precedes(long record, long other) {
+        return record + Long.MIN_VALUE < other + Long.MIN_VALUE;
+    }
+
+    /** The bits that it takes to write an unsigned number. */
+    public static int width(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
     }
 }

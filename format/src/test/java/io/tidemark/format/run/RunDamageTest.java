@@ -95,11 +95,12 @@ class RunDamageTest {
             shard.write(bytes, 0, length);
             directory.add(bytes, length, entries, floor, last);
         };
-        EntrySorter sorter = EntrySorter.of(layout, sink, RunLimits.DEFAULT, false);
+        EntrySorter sorter = EntrySorter.of(layout);
+        BlockEncoder encoder = BlockEncoder.of(layout, sink, RunLimits.DEFAULT, false);
         KeyShape shape = random.nextBoolean() ? KeyShape.SKEWED : KeyShape.SMALL_ALPHABET;
         sorter.add(RunFixture.batch(shape.keys(random, 100)), 0, 100, 0);
-        sorter.drain();
-        sorter.closeBlock();
+        sorter.drainTo(encoder);
+        encoder.finish();
         byte[] sealed = directory.seal();
         byte[] body = Arrays.copyOfRange(sealed, Envelope.HEADER_BYTES, sealed.length - Integer.BYTES);
         if (!inBlock) {

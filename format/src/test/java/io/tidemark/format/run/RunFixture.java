@@ -27,12 +27,14 @@ final class RunFixture implements AutoCloseable {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final Layout layout;
     private final RunLimits limits;
+    private final ExternalSort sort;
     private final List<List<byte[]>> files = new ArrayList<>();
     private int objects;
 
     RunFixture(Layout layout, RunLimits limits) {
         this.layout = layout;
         this.limits = limits;
+        this.sort = new ExternalSort(store, scheduler, limits);
     }
 
     static KeyBatch batch(List<byte[]> keys) {
@@ -56,7 +58,7 @@ final class RunFixture implements AutoCloseable {
                     }
                 }))
                 .toList();
-        List<Shard> shards = new ExternalSort(store, scheduler, limits).sort(layout, sources, piece, this::newLocation);
+        List<Shard> shards = sort.sort(layout, sources, piece, this::newLocation);
         return new Run(ids, newFiles.stream().mapToInt(List::size).toArray(), shards);
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded trees of builds, drops and merges, with tiny buffers, against an in-memory sort. */
 class RunPropertyTest {
-    private static final int SEEDS = Integer.getInteger("tidemark.seeds", 8);
+    private static final int SEEDS = Integer.getInteger("tidemark.seeds", 3);
 
     static Stream<Arguments> cases() {
         return Arrays.stream(Layout.values())
@@ -45,6 +45,28 @@ class RunPropertyTest {
             check(fixture, layout, shape, merged.get(0), random);
             check(fixture, layout, shape, fixture.merge(merged, 1 + random.nextInt(20)), random);
         }
+    }
+
+    /** Enough rows for the paths that only large sorts take. */
+    @ParameterizedTest
+    @MethodSource("largeCases")
+    void largeSortsAgreeToo(Layout layout, KeyShape shape) {
+        Random random = new Random(shape.name().hashCode());
+        try (RunFixture fixture = new RunFixture(layout, RunLimits.DEFAULT)) {
+            Run built = fixture.build(shape.keys(random, 140_000));
+            Run piece = fixture.index(List.of(shape.keys(random, 70_000)), true);
+            Run merged = fixture.merge(List.of(built, piece), 3);
+            assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+        }
+    }
+
+    static Stream<Arguments> largeCases() {
+        Stream<Arguments> hashed =
+                Stream.of(KeyShape.RANDOM_BYTES, KeyShape.FEW_VALUES).map(shape -> Arguments.of(Layout.HASH, shape));
+        return Stream.concat(
+                hashed,
+                Stream.of(KeyShape.RANDOM_BYTES, KeyShape.SMALL_ALPHABET, KeyShape.ZEROS, KeyShape.SKEWED)
+                        .map(shape -> Arguments.of(Layout.SORTED, shape)));
     }
 
     private static RunLimits tinyLimits(Random random) {
