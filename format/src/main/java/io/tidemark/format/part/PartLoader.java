@@ -1,0 +1,77 @@
+package io.tidemark.format.part;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Shard;
+import io.tidemark.format.run.ShardReader;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a token into a part, from stored bytes alone. */
+public final class PartLoader {
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final ParquetFiles parquet;
+
+    public PartLoader(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.parquet = parquet;
+    }
+
+    /** Throws {@code invalid} for a token that no writer of this table made, and {@code refused} if the upload is gone. */
+    public Part load(TableSpec table, PartToken token) {
+        if (!token.tableId().equals(table.id())) {
+            throw ErrorCode.INVALID.error("Invalid part '" + token + "': it was uploaded to another table");
+        }
+        try {
+            CompletableFuture<ParquetSource> footer = token.dataSize() == 0
+                    ? null
+                    : scheduler.fork(() -> parquet.inspectOwn(token.dataLocation(), token.dataSize()));
+            Sidecar sidecar = Sidecar.decode(store.get(token.sidecarLocation()), token.sidecarLocation());
+            if (sidecar.dataSize() != token.dataSize()) {
+                throw ErrorCode.INVALID.error("Invalid part '" + token + "': it does not match the stored upload");
+            }
+            ParquetSource data = footer == null ? null : confirmed(scheduler.await(footer), sidecar);
+            return describe(table, token.sidecarLocation(), sidecar, data);
+        } catch (MissingObjectException e) {
+            throw ErrorCode.REFUSED.error(
+                    "Cannot commit part '" + token + "': its upload is not in the store. Upload it again.", e);
+        }
+    }
+
+    private static ParquetSource confirmed(ParquetSource data, Sidecar sidecar) {
+        if (data.rows() != sidecar.rows() || data.footerChecksum() != sidecar.footerChecksum()) {
+            throw new DamagedObjectException(data.location(), "it is not the file that was uploaded");
+        }
+        return data;
+    }
+
+    private static Part describe(TableSpec table, String location, Sidecar sidecar, @Nullable ParquetSource data) {
+        Map<Long, Slice> slices = sidecar.slices(location);
+        Slice keys = slices.get(Sidecar.KEYS);
+        if ((keys != null) != (table.schema().keyed() && sidecar.rows() > 0)) {
+            throw new DamagedObjectException(location, "its record keys do not fit the table");
+        }
+        Map<Long, List<Shard>> entries = new TreeMap<>();
+        for (IndexSpec index : table.indexes()) {
+            byte[] bytes = sidecar.sections().get(index.id());
+            if (bytes != null && data != null) {
+                Slice slice = Objects.requireNonNull(slices.get(index.id()));
+                entries.put(index.id(), List.of(ShardReader.describe(bytes, slice, index.layout(), data.rows())));
+            }
+        }
+        return new Part(data, keys == null ? null : new KeysRef(keys, sidecar.rows()), entries);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.format.part;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The object beside a part's data file, with the part's record keys and its entries for each index. One object costs
+ * one put, however many indexes there are.
+ *
+ * <pre>
+ * sidecar = envelope("TMPT", 1, rows:i32 dataSize:i64 footerChecksum:i32 count:i32 section*)
+ * section = id:i64 length:i32 bytes
+ * </pre>
+ *
+ * Integers are little-endian. The section with id {@link #KEYS} is a key set; any other is a shard of the index with
+ * that id. Sections carry their own checksums, because they are later read alone.
+ *
+ * @param dataSize 0 with no data file
+ */
+record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> sections) {
+    static final long KEYS = -1;
+
+    private static final Envelope ENVELOPE = new Envelope("TMPT", 1);
+    private static final int HEADER_BYTES = 20;
+    private static final int SECTION_HEADER_BYTES = 12;
+
+    byte[] encode() {
+        int length = HEADER_BYTES;
+        for (byte[] section : sections.values()) {
+            length = Math.addExact(length, SECTION_HEADER_BYTES + section.length);
+        }
+        ByteBuffer body = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+        body.putInt(rows).putLong(dataSize).putInt(footerChecksum).putInt(sections.size());
+        sections.forEach((id, bytes) -> body.putLong(id).putInt(bytes.length).put(bytes));
+        return ENVELOPE.seal(body.array());
+    }
+
+    static Sidecar decode(byte[] stored, String location) {
+        ByteBuffer body = ENVELOPE.open(stored, location);
+        require(body.remaining() >= HEADER_BYTES, location);
+        Sidecar sidecar = new Sidecar(body.getInt(), body.getLong(), body.getInt(), new LinkedHashMap<>());
+        for (int count = body.getInt(); count > 0; count--) {
+            require(body.remaining() >= SECTION_HEADER_BYTES, location);
+            long id = body.getLong();
+            int length = body.getInt();
+            require(length >= 0 && length <= body.remaining() && !sidecar.sections.containsKey(id), location);
+            byte[] bytes = new byte[length];
+            body.get(bytes);
+            sidecar.sections.put(id, bytes);
+        }
+        require(sidecar.rows >= 0 && !body.hasRemaining(), location);
+        return sidecar;
+    }
+
+    /** Where each section lies, by id, when this is stored at {@code location}. */
+    Map<Long, Slice> slices(String location) {
+        Map<Long, Slice> slices = new LinkedHashMap<>();
+        long offset = Envelope.HEADER_BYTES + HEADER_BYTES;
+        for (Map.Entry<Long, byte[]> section : sections.entrySet()) {
+            offset += SECTION_HEADER_BYTES;
+            slices.put(section.getKey(), new Slice(location, offset, section.getValue().length));
+            offset += section.getValue().length;
+        }
+        return slices;
+    }
+
+    private static void require(boolean holds, String location) {
+        if (!holds) {
+            throw new DamagedObjectException(location, "its sections do not fit its length");
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.format.text;
+
+import io.tidemark.format.schema.ColumnDefinition;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes a table's columns from all the rows of a text file. When in doubt, a column is text. */
+public final class ColumnGuesser {
+    private ColumnGuesser() {}
+
+    public static List<ColumnDefinition> ofCsv(InputStream input, Charset charset) {
+        CsvLines lines = new CsvLines(input, charset);
+        CsvLines.Line header = lines.header();
+        List<@Nullable TypeGuess> guesses = new ArrayList<>();
+        header.cells()
+                .forEach(name -> guesses.add(name == null || name.isBlank() ? null : new TypeGuess(name.strip())));
+        while (lines.hasNext()) {
+            CsvLines.Line line = lines.next();
+            if (line.blank()) {
+                continue;
+            }
+            if (line.cells().size() != guesses.size()) {
+                throw InputErrors.atLine(
+                        line.number(),
+                        "It has " + line.cells().size() + " fields, and the header in line " + header.number() + " has "
+                                + guesses.size() + ". The first line must name the columns.");
+            }
+            for (int i = 0; i < guesses.size(); i++) {
+                TypeGuess guess = guesses.get(i);
+                String cell = line.cells().get(i);
+                if (guess != null && cell != null) {
+                    guess.addCell(cell);
+                }
+            }
+        }
+        return guesses.stream()
+                .filter(Objects::nonNull)
+                .map(TypeGuess::column)
+                .map(ColumnDefinition::of)
+                .toList();
+    }
+
+    public static List<ColumnDefinition> ofJsonLines(InputStream input) {
+        TypeGuess row = new TypeGuess("row");
+        new JsonLines<>(input, json -> {
+                    row.addJson(json);
+                    return row;
+                })
+                .forEachRemaining(same -> {});
+        return row.fields().stream().map(ColumnDefinition::of).toList();
+    }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.format.text;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a CSV file, as text. The separator is the one that its header uses. */
+final class CsvLines extends Lookahead<CsvLines.Line> {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int HEADER_CHARACTERS = 16_384;
+    private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+    /** A cell is null if it is empty and has no quotes. */
+    record Line(long number, List<@Nullable String> cells) {
+        boolean empty() {
+            return cells.stream().allMatch(Objects::isNull);
+        }
+
+        boolean blank() {
+            return cells.stream().allMatch(cell -> cell == null || cell.isBlank());
+        }
+    }
+
+    private final Charset charset;
+    private final char separator;
+    private final Iterator<Line> records;
+    private long lastLine;
+
+    CsvLines(InputStream input, Charset charset) {
+        this.charset = charset;
+        BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
+        try {
+            this.separator = separatorOf(text);
+        } catch (IOException e) {
+            throw failure(e);
+        }
+        this.records = CsvReader.builder()
+                .fieldSeparator(separator)
+                .skipEmptyLines(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .allowUnclosedQuote(false)
+                .build(new Cells(), text)
+                .iterator();
+    }
+
+    char separator() {
+        return separator;
+    }
+
+    /** The first line that holds anything. */
+    Line header() {
+        while (hasNext()) {
+            Line line = next();
+            if (!line.blank()) {
+                return line;
+            }
+        }
+        throw InputErrors.atLine(1, "The file is empty. Its first line must name the columns.");
+    }
+
+    @Override
+    protected @Nullable Line read() {
+        try {
+            return records.hasNext() ? records.next() : null;
+        } catch (UncheckedIOException e) {
+            throw failure(Objects.requireNonNull(e.getCause()));
+        } catch (CsvParseException e) {
+            if (e.getCause() instanceof TidemarkException fromInput) {
+                throw fromInput;
+            }
+            throw InputErrors.atLine(
+                    lastLine,
+                    "Invalid CSV. "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+    }
+
+    private RuntimeException failure(IOException cause) {
+        return cause instanceof CharacterCodingException
+                ? ErrorCode.INVALID.error(
+                        "Cannot read the text at or after line " + Math.max(1, lastLine) + ": it is not " + charset
+                                + ". Save the file as UTF-8, or name its charset, such as windows-1252 or utf-16.")
+                : new UncheckedIOException(cause);
+    }
+
+    private static char separatorOf(BufferedReader text) throws IOException {
+        text.mark(1);
+        if (text.read() != BYTE_ORDER_MARK) {
+            text.reset();
+        }
+        text.mark(HEADER_CHARACTERS);
+        int[] counts = new int[SEPARATORS.length()];
+        boolean quoted = false;
+        boolean named = false;
+        for (int i = 0; i < HEADER_CHARACTERS; i++) {
+            int next = text.read();
+            if (next < 0 || (named && !quoted && (next == '\n' || next == '\r'))) {
+                break;
+            }
+            quoted ^= next == '"';
+            named |= Character.isLetterOrDigit(next);
+            if (!quoted && SEPARATORS.indexOf(next) >= 0) {
+                counts[SEPARATORS.indexOf(next)]++;
+            }
+        }
+        text.reset();
+        int most = 0;
+        for (int i = 1; i < counts.length; i++) {
+            most = counts[i] > counts[most] ? i : most;
+        }
+        return SEPARATORS.charAt(most);
+    }
+
+    private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {
+        private List<@Nullable String> cells = List.of();
+
+        @Override
+        protected void handleBegin(long startingLineNumber) {
+            lastLine = startingLineNumber;
+            cells = new ArrayList<>(cells.size());
+        }
+
+        @Override
+        protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+            cells.add(length == 0 && !quoted ? null : new String(text, offset, length));
+        }
+
+        @Override
+        protected void handleEmpty() {
+            cells.add(null);
+        }
+
+        @Override
+        protected Line buildRecord() {
+            return new Line(getStartingLineNumber(), cells);
+        }
+    }
+}

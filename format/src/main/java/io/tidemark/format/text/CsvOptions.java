@@ -1,0 +1,53 @@
+package io.tidemark.format.text;
+
+import io.tidemark.core.ErrorCode;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a CSV file does not say about itself.
+ *
+ * @param rawText turns off the {@link FormulaGuard}
+ */
+public record CsvOptions(Charset charset, EmptyRows emptyRows, boolean rawText) {
+    public static final CsvOptions DEFAULT = new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, false);
+
+    /** What a line with no value in it means. */
+    public enum EmptyRows {
+        /** Padding if it cannot be a row of this table; an error if it could be either. */
+        AUTO,
+        SKIP,
+        /** A row of nulls. */
+        KEEP
+    }
+
+    /** Reads the parameters of a header such as {@code text/csv; charset=utf-16; empty-rows=skip; raw-text=true}. */
+    public static CsvOptions ofHeader(@Nullable String header) {
+        Map<String, String> parameters = new HashMap<>();
+        Matcher parameter =
+                Pattern.compile(";\\s*([\\w-]+)=\"?([^\";,\\s]*)").matcher(Objects.requireNonNullElse(header, ""));
+        while (parameter.find()) {
+            parameters.put(
+                    parameter.group(1).toLowerCase(Locale.ROOT),
+                    parameter.group(2).toUpperCase(Locale.ROOT));
+        }
+        try {
+            return new CsvOptions(
+                    Charset.forName(parameters.getOrDefault("charset", "UTF-8")),
+                    EmptyRows.valueOf(parameters.getOrDefault("empty-rows", "AUTO")),
+                    "TRUE".equals(parameters.get("raw-text")));
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid media type '" + header
+                            + "'. charset takes a name such as utf-8, and empty-rows takes skip or keep.",
+                    e);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.format.text;
+
+/**
+ * Keeps a spreadsheet from running a user's text as a formula, by the apostrophe that spreadsheets themselves use. Text
+ * that already has such apostrophes gets one more, so reading undoes writing exactly.
+ */
+final class FormulaGuard {
+    private FormulaGuard() {}
+
+    static String protect(String text) {
+        return startsFormula(text) ? "'" + text : text;
+    }
+
+    static String restore(String cell) {
+        return cell.startsWith("'") && startsFormula(cell) ? cell.substring(1) : cell;
+    }
+
+    private static boolean startsFormula(String text) {
+        int start = 0;
+        while (start < text.length() && text.charAt(start) == '\'') {
+            start++;
+        }
+        return start < text.length() && "=+-@\t\r".indexOf(text.charAt(start)) >= 0;
+    }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.format.text;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Column;
+
+/** Says where in a user's file a problem lies. */
+final class InputErrors {
+    private static final int SHOWN_CHARACTERS = 80;
+
+    private InputErrors() {}
+
+    static TidemarkException atLine(long line, String problem) {
+        return ErrorCode.INVALID.error("Cannot read line " + line + ": " + problem);
+    }
+
+    static TidemarkException inColumn(Column column, TidemarkException problem) {
+        return problem.code().error("Column '" + column.name() + "': " + problem.getMessage(), problem);
+    }
+
+    static String shorten(String text) {
+        return text.length() <= SHOWN_CHARACTERS ? text : text.substring(0, SHOWN_CHARACTERS) + "...";
+    }
+}

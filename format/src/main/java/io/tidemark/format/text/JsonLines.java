@@ -1,0 +1,55 @@
+package io.tidemark.format.text;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** A file of JSON objects: one after another, or in one array. */
+final class JsonLines<T> extends Lookahead<T> {
+    interface Item<T> {
+        T read(JsonParser json) throws IOException;
+    }
+
+    private final JsonParser json;
+    private final Item<T> item;
+
+    JsonLines(InputStream input, Item<T> item) {
+        this.item = item;
+        try {
+            this.json = JsonValues.FACTORY.createParser(input);
+        } catch (IOException e) {
+            throw InputErrors.atLine(1, String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
+    protected @Nullable T read() {
+        try {
+            boolean first = json.getLastClearedToken() == null && !json.hasCurrentToken();
+            JsonToken token = json.nextToken();
+            if (first && token == JsonToken.START_ARRAY) {
+                token = json.nextToken();
+            }
+            if (token == JsonToken.END_ARRAY) {
+                token = json.nextToken();
+            }
+            return token == null ? null : item.read(json);
+        } catch (JsonProcessingException e) {
+            throw InputErrors.atLine(json.currentLocation().getLineNr(), "Invalid JSON. " + e.getOriginalMessage());
+        } catch (TidemarkException e) {
+            throw e.code() == ErrorCode.INVALID
+                    ? InputErrors.atLine(json.currentTokenLocation().getLineNr(), e.getMessage())
+                    : e;
+        } catch (java.io.CharConversionException e) {
+            throw InputErrors.atLine(json.currentLocation().getLineNr(), "It is not Unicode text");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

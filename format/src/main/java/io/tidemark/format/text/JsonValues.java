@@ -1,0 +1,240 @@
+package io.tidemark.format.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values as JSON. Numbers and booleans are JSON's own; every other flat value is its {@link Values#text}. Structs and
+ * maps are objects, except that a map with nested keys is an array of [key, value] pairs.
+ */
+public final class JsonValues {
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(com.fasterxml.jackson.core.StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .disable(com.fasterxml.jackson.core.StreamWriteFeature.AUTO_CLOSE_CONTENT)
+            .enable(com.fasterxml.jackson.core.json.JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
+    private JsonValues() {}
+
+    public static @Nullable Object parse(Type type, JsonNode json) {
+        try (JsonParser parser = json.traverse()) {
+            parser.nextToken();
+            return read(type, parser);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A flat value to look up; see {@link Values#parseProbe}. */
+    public static @Nullable Object parseProbe(Type type, JsonNode json) {
+        try (JsonParser parser = json.traverse()) {
+            return parser.nextToken() == JsonToken.VALUE_NULL ? null : Values.parseProbe(type, flatText(type, parser));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads the value at the parser's current token. */
+    public static @Nullable Object read(Type type, JsonParser json) throws IOException {
+        JsonToken token = json.currentToken();
+        if (token == JsonToken.VALUE_NULL) {
+            return null;
+        }
+        if (type instanceof Type.ListOf list && token == JsonToken.START_ARRAY) {
+            List<@Nullable Object> elements = new ArrayList<>();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                elements.add(readField(list.element(), json));
+            }
+            return elements;
+        }
+        if (type instanceof Type.MapOf map
+                && token == (map.key().type().nested() ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
+            return readMap(map, json);
+        }
+        if (type instanceof Type.Struct struct && token == JsonToken.START_OBJECT) {
+            Object[] values = readObject(struct.fields(), new ColumnNames(struct.fields()), json);
+            Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+            for (int i = 0; i < values.length; i++) {
+                fields.put(struct.fields().get(i).name(), values[i]);
+            }
+            return fields;
+        }
+        return Values.parse(type, flatText(type, json));
+    }
+
+    private static String flatText(Type type, JsonParser json) throws IOException {
+        JsonToken token = json.currentToken();
+        if ((token == JsonToken.VALUE_STRING && !type.nested())
+                || (token.isNumeric() && isNumber(type))
+                || (token.isBoolean() && type == Type.Primitive.BOOLEAN)) {
+            return json.getText();
+        }
+        throw ErrorCode.INVALID.error("Invalid " + Types.name(type) + ": found " + describe(json));
+    }
+
+    public static void write(Type type, @Nullable Object value, JsonGenerator json) throws IOException {
+        if (value == null) {
+            json.writeNull();
+        } else if (value instanceof String text) {
+            json.writeString(text);
+        } else if (value instanceof Long || value instanceof Integer) {
+            json.writeNumber(((Number) value).longValue());
+        } else if (value instanceof Double number) {
+            json.writeNumber(number);
+        } else if (value instanceof Float number) {
+            json.writeNumber(number);
+        } else if (value instanceof Boolean truth) {
+            json.writeBoolean(truth);
+        } else if (type instanceof Type.ListOf list) {
+            json.writeStartArray();
+            for (Object element : (List<?>) value) {
+                write(list.element().type(), element, json);
+            }
+            json.writeEndArray();
+        } else if (type instanceof Type.MapOf map) {
+            writeMap(map, (Map<?, ?>) value, json);
+        } else if (type instanceof Type.Struct struct) {
+            json.writeStartObject();
+            for (Column field : struct.fields()) {
+                json.writeFieldName(field.name());
+                write(field.type(), ((Map<?, ?>) value).get(field.name()), json);
+            }
+            json.writeEndObject();
+        } else {
+            json.writeString(Values.text(type, value));
+        }
+    }
+
+    /** A value as the text of one cell: JSON if it is nested. */
+    public static String cellText(Type type, Object value) {
+        if (!type.nested()) {
+            return Values.text(type, value);
+        }
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = FACTORY.createGenerator(text)) {
+            write(type, value, json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    static @Nullable Object parseCell(Type type, String text) {
+        if (!type.nested()) {
+            return Values.parse(type, text);
+        }
+        String invalid = "Invalid " + Types.name(type) + " '" + InputErrors.shorten(text) + "'. Write it as JSON.";
+        try (JsonParser json = FACTORY.createParser(text)) {
+            json.nextToken();
+            Object value = read(type, json);
+            if (json.nextToken() != null) {
+                throw ErrorCode.INVALID.error(invalid);
+            }
+            return value;
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error(invalid, e);
+        }
+    }
+
+    static Object[] readObject(List<Column> columns, ColumnNames names, JsonParser json) throws IOException {
+        Object[] values = new Object[columns.size()];
+        BitSet seen = new BitSet(values.length);
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            int position = names.claim(name, seen);
+            json.nextToken();
+            values[position] = readField(columns.get(position), json);
+        }
+        names.requireAll(seen);
+        return values;
+    }
+
+    static String describe(JsonParser json) throws IOException {
+        return switch (json.currentToken()) {
+            case START_ARRAY -> "an array";
+            case START_OBJECT -> "an object";
+            case VALUE_STRING -> "the text '" + InputErrors.shorten(json.getText()) + "'";
+            default -> InputErrors.shorten(json.getText()) + ", with no quotes";
+        };
+    }
+
+    private static @Nullable Object readField(Column column, JsonParser json) throws IOException {
+        try {
+            Object value = read(column.type(), json);
+            if (value == null && column.required()) {
+                throw ErrorCode.INVALID.error("A value is required");
+            }
+            return value;
+        } catch (TidemarkException e) {
+            throw InputErrors.inColumn(column, e);
+        }
+    }
+
+    private static Map<?, ?> readMap(Type.MapOf map, JsonParser json) throws IOException {
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        boolean pairs = map.key().type().nested();
+        while (!json.nextToken().isStructEnd()) {
+            if (pairs
+                    && (json.currentToken() != JsonToken.START_ARRAY
+                            || json.nextToken().isStructEnd())) {
+                throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
+            }
+            Object key =
+                    pairs ? readField(map.key(), json) : Values.parse(map.key().type(), json.currentName());
+            if (entries.containsKey(key)) {
+                throw ErrorCode.INVALID.error("Invalid map: the key '" + key + "' is given twice");
+            }
+            json.nextToken();
+            entries.put(key, readField(map.value(), json));
+            if (pairs && json.nextToken() != JsonToken.END_ARRAY) {
+                throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
+            }
+        }
+        return entries;
+    }
+
+    private static void writeMap(Type.MapOf map, Map<?, ?> entries, JsonGenerator json) throws IOException {
+        if (map.key().type().nested()) {
+            json.writeStartArray();
+            for (Map.Entry<?, ?> entry : entries.entrySet()) {
+                json.writeStartArray();
+                write(map.key().type(), entry.getKey(), json);
+                write(map.value().type(), entry.getValue(), json);
+                json.writeEndArray();
+            }
+            json.writeEndArray();
+        } else {
+            json.writeStartObject();
+            for (Map.Entry<?, ?> entry : entries.entrySet()) {
+                json.writeFieldName(Values.text(map.key().type(), entry.getKey()));
+                write(map.value().type(), entry.getValue(), json);
+            }
+            json.writeEndObject();
+        }
+    }
+
+    private static boolean isNumber(Type type) {
+        return type == Type.Primitive.LONG
+                || type == Type.Primitive.INT
+                || type == Type.Primitive.DOUBLE
+                || type == Type.Primitive.FLOAT
+                || type instanceof Type.Decimal;
+    }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.format.text;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads users' files. Bad input throws {@code invalid} with the line and the cause, when the iterator reaches it. */
+public final class RowInput {
+    private static final String UPLOAD = "upload.parquet";
+    private static final long FOOTER_CACHE_BYTES = 16 << 20;
+
+    private final Scheduler scheduler;
+
+    public RowInput(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    public Iterator<Object[]> read(MediaType type, InputStream input, List<Column> columns) {
+        return read(type, input, columns, CsvOptions.DEFAULT);
+    }
+
+    /** Text streams through. Parquet, whose footer comes last, is held in memory. */
+    public Iterator<Object[]> read(MediaType type, InputStream input, List<Column> columns, CsvOptions options) {
+        return switch (type) {
+            case CSV -> new CsvRows(input, columns, options);
+            case JSON, JSON_LINES -> new JsonLines<>(input, new JsonRowReader(columns)::read);
+            case PARQUET -> readParquet(buffered(input), UPLOAD, columns);
+        };
+    }
+
+    /** Reads a stored Parquet file in bounded memory. */
+    public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
+        ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
+        Iterator<Object[]> rows = blamingInput(() -> files.open(files.inspect(location, new Schema(columns, List.of())))
+                .rows(columns));
+        return new Lookahead<>() {
+            @Override
+            protected Object @Nullable [] read() {
+                return blamingInput(rows::hasNext) ? blamingInput(rows::next) : null;
+            }
+        };
+    }
+
+    private static <T> T blamingInput(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (DamagedObjectException e) {
+            throw ErrorCode.INVALID.error("Invalid Parquet: " + e.problem(), e);
+        }
+    }
+
+    private static ObjectStore buffered(InputStream input) {
+        try {
+            MemoryStore store = new MemoryStore();
+            store.put(UPLOAD, input.readAllBytes());
+            return store;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidemark.format.text;
+
+import io.tidemark.format.schema.Column;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes rows to a stream, which it never closes. JSON and Parquet lack their ends until {@link #finish}. A failure of
+ * the stream is an {@link UncheckedIOException}.
+ */
+public interface RowOutput {
+    static RowOutput open(MediaType type, OutputStream output, List<Column> columns, long instant) {
+        return open(type, output, columns, instant, CsvOptions.DEFAULT);
+    }
+
+    static RowOutput open(MediaType type, OutputStream output, List<Column> columns, long instant, CsvOptions options) {
+        return switch (type) {
+            case JSON -> JsonOutput.document(output, columns, instant);
+            case JSON_LINES -> JsonOutput.lines(output, columns);
+            case CSV -> new CsvOutput(output, columns, options);
+            case PARQUET -> new ParquetOutput(output, columns);
+        };
+    }
+
+    void write(Object[] row);
+
+    /** Sends on the rows so far, where the format allows it. */
+    void flush();
+
+    /** Ends the output. Only JSON has a place for the fields that follow the rows, such as {@code stats}. */
+    void finishWith(Map<String, ?> fields);
+
+    default void finish(Object stats) {
+        finishWith(Map.of("stats", stats));
+    }
+}

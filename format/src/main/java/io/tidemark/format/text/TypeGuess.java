@@ -1,0 +1,128 @@
+package io.tidemark.format.text;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The narrowest type that holds every value seen so far and would give each one back as it was written. */
+final class TypeGuess {
+    private static final Pattern WHOLE = Pattern.compile("0|-?[1-9][0-9]{0,17}");
+    private static final Pattern FRACTION = Pattern.compile("-?(0|[1-9][0-9]*)\\.[0-9]+([eE][-+]?[0-9]{1,2})?");
+    private static final Pattern CODE_NAME = Pattern.compile("(?i).*(zip|postal|plz|phone|code).*");
+    private static final int EXACT_DOUBLE_DIGITS = 15;
+    private static final List<Type> FROM_TEXT =
+            List.of(Type.Primitive.DATE, Type.Primitive.TIMESTAMP, Type.Primitive.TIMESTAMPTZ);
+
+    private final String name;
+    private final boolean code;
+    private final Set<Type> candidates =
+            new LinkedHashSet<>(List.of(Type.Primitive.LONG, Type.Primitive.DOUBLE, Type.Primitive.BOOLEAN));
+    private final Map<String, TypeGuess> fields = new LinkedHashMap<>();
+    private @Nullable TypeGuess element;
+    private boolean flat;
+
+    TypeGuess(String name) {
+        this.name = name;
+        this.code = CODE_NAME.matcher(name).matches();
+        candidates.addAll(FROM_TEXT);
+    }
+
+    void addCell(String cell) {
+        String text = cell.strip();
+        if (!text.isEmpty()) {
+            flat = true;
+            candidates.removeIf(type -> !fits(type, text));
+        }
+    }
+
+    void addJson(JsonParser json) throws IOException {
+        switch (json.currentToken()) {
+            case START_OBJECT -> {
+                for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+                    String stripped = field.strip();
+                    json.nextToken();
+                    fields.computeIfAbsent(stripped.toLowerCase(Locale.ROOT), key -> new TypeGuess(stripped))
+                            .addJson(json);
+                }
+            }
+            case START_ARRAY -> {
+                element = element == null ? new TypeGuess("element") : element;
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    element.addJson(json);
+                }
+            }
+            case VALUE_STRING -> {
+                String text = json.getText();
+                keep(FROM_TEXT);
+                candidates.removeIf(type -> !fits(type, text));
+            }
+            case VALUE_NUMBER_INT ->
+                keep(
+                        json.getTextLength() > EXACT_DOUBLE_DIGITS
+                                ? List.of(Type.Primitive.LONG)
+                                : List.of(Type.Primitive.LONG, Type.Primitive.DOUBLE));
+            case VALUE_NUMBER_FLOAT -> keep(List.of(Type.Primitive.DOUBLE));
+            case VALUE_TRUE, VALUE_FALSE -> keep(List.of(Type.Primitive.BOOLEAN));
+            default -> {}
+        }
+    }
+
+    Column column() {
+        return new Column(0, name, type(), false);
+    }
+
+    List<Column> fields() {
+        return fields.values().stream().map(TypeGuess::column).toList();
+    }
+
+    private Type type() {
+        if (element != null) {
+            return new Type.ListOf(element.column());
+        }
+        if (!fields.isEmpty()) {
+            return new Type.Struct(fields());
+        }
+        return flat && !candidates.isEmpty() ? candidates.iterator().next() : Type.Primitive.STRING;
+    }
+
+    private void keep(List<Type> types) {
+        flat = true;
+        candidates.retainAll(types);
+    }
+
+    private boolean fits(Type type, String text) {
+        if (type == Type.Primitive.LONG || type == Type.Primitive.DOUBLE) {
+            // This file's postcodes may all look like numbers, and the next one's start with a zero.
+            return !code && looksLikeNumber(text, type == Type.Primitive.DOUBLE);
+        }
+        try {
+            Values.parse(type, text);
+            return true;
+        } catch (TidemarkException e) {
+            return false;
+        }
+    }
+
+    private static boolean looksLikeNumber(String text, boolean floating) {
+        if (WHOLE.matcher(text).matches()) {
+            return !floating || text.length() <= EXACT_DOUBLE_DIGITS;
+        }
+        return floating
+                && FRACTION.matcher(text).matches()
+                && Double.isFinite(Double.parseDouble(text))
+                && new BigDecimal(text).compareTo(BigDecimal.valueOf(Double.parseDouble(text))) == 0;
+    }
+}
