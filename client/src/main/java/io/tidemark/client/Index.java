@@ -1,0 +1,112 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Json;
+import io.tidemark.client.http.Servers;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A handle on an index, by name. */
+public final class Index {
+    private static final Duration FIRST_POLL = Duration.ofMillis(10);
+    private static final Duration LAST_POLL = Duration.ofMillis(200);
+
+    private final Servers servers;
+    private final Scheduler scheduler;
+    private final String path;
+
+    Index(Servers servers, Scheduler scheduler, String path) {
+        this.servers = servers;
+        this.scheduler = scheduler;
+        this.path = path;
+    }
+
+    public IndexStatus status() {
+        return statusFrom(Call.get(path));
+    }
+
+    /** Throws {@code not_ready}, with the reason, if the build fails. */
+    public IndexStatus awaitReady() {
+        return awaitReady(progress -> {});
+    }
+
+    /** As {@link #awaitReady()}, and reports each status on the way. */
+    public IndexStatus awaitReady(Consumer<IndexStatus> progress) {
+        long start = scheduler.nanoTime();
+        while (true) {
+            IndexStatus status = status();
+            progress.accept(status);
+            if (status.state() == IndexStatus.State.READY) {
+                return status;
+            }
+            if (status.state() == IndexStatus.State.FAILED) {
+                throw ErrorCode.NOT_READY.error(
+                        "The build of index '" + status.name() + "' failed: " + status.reason());
+            }
+            // Polling adds about 2% to the wait.
+            Duration pause = FIRST_POLL.plus(scheduler.since(start).dividedBy(50));
+            scheduler.sleep(pause.compareTo(LAST_POLL) < 0 ? pause : LAST_POLL);
+        }
+    }
+
+    /** Changes a running build's rate limit; null removes it. */
+    public IndexStatus limitRate(@Nullable Long maxRowsPerSecond) {
+        return statusFrom(Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)));
+    }
+
+    /** Fails a running build. A ready index stays as it is. */
+    public IndexStatus abort() {
+        return statusFrom(Call.post(path + "/abort", Json.object()));
+    }
+
+    public void drop() {
+        Repeats.drop(() -> servers.json(Call.delete(path)));
+    }
+
+    /** Compares the index with a scan at the latest instant, while writers go on. */
+    public Verification verify() {
+        return verify(Json.object());
+    }
+
+    public Verification verifyAt(long instant) {
+        return verify(Json.object().put("at", instant));
+    }
+
+    public Rows lookup(Match match) {
+        return lookup(match, Read.latest());
+    }
+
+    /** Throws {@code not_ready} unless the index is ready, and {@code expired} for an instant past the retention. */
+    public Rows lookup(Match match, Read read) {
+        return servers.send(lookupCall(match.json().setAll(read.json())), Rows::new);
+    }
+
+    /** A lookup as the bytes of a file. */
+    public Download download(Match match, Read read, String mediaType) {
+        return servers.send(lookupCall(match.json().setAll(read.json())).accepting(mediaType), Download::new);
+    }
+
+    public Count count(Match match, Read read) {
+        return Json.as(
+                Count.class,
+                servers.json(lookupCall(match.json().put("count", true).setAll(read.json()))));
+    }
+
+    private Call lookupCall(JsonNode body) {
+        return Call.post(path + "/lookup", body).asLengthy();
+    }
+
+    private Verification verify(JsonNode body) {
+        return Json.as(
+                Verification.class,
+                servers.json(Call.post(path + "/verify", body).asLengthy()));
+    }
+
+    private IndexStatus statusFrom(Call call) {
+        return Json.as(IndexStatus.class, servers.json(call));
+    }
+}

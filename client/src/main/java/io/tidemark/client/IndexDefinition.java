@@ -1,0 +1,39 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Json;
+import io.tidemark.format.run.Layout;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index to build. On the table's key it is the record-key index.
+ *
+ * @param layout null for the default: hash on the record key, and sorted otherwise
+ */
+public record IndexDefinition(
+        String name,
+        List<String> columns,
+        @Nullable Layout layout,
+        @Nullable Long maxRowsPerSecond) {
+    public static IndexDefinition of(String name, String... columns) {
+        return new IndexDefinition(name, List.of(columns), null, null);
+    }
+
+    public IndexDefinition layout(Layout chosen) {
+        return new IndexDefinition(name, columns, chosen, maxRowsPerSecond);
+    }
+
+    public IndexDefinition maxRowsPerSecond(long limit) {
+        return new IndexDefinition(name, columns, layout, limit);
+    }
+
+    ObjectNode json() {
+        ObjectNode json = Json.object().put("name", name).putPOJO("columns", columns);
+        if (layout != null) {
+            json.put("layout", layout.name().toLowerCase(Locale.ROOT));
+        }
+        return maxRowsPerSecond == null ? json : json.put("max_rows_per_second", maxRowsPerSecond);
+    }
+}

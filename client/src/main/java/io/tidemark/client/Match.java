@@ -1,0 +1,75 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Json;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import java.util.Arrays;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lookup asks for. A value is of its column's Java class, or is its text; on several columns it is a
+ * {@link List}. No comparison matches null. A hash index answers only {@link #equalTo} and {@link #in}.
+ */
+public final class Match {
+    private final ObjectNode json;
+
+    private Match(ObjectNode json) {
+        this.json = json;
+    }
+
+    public static Match equalTo(Object value) {
+        return new Match(Json.object().set("equals", jsonOf(value)));
+    }
+
+    public static Match in(Collection<?> values) {
+        return new Match(Json.object().set("in", jsonOf(values)));
+    }
+
+    /** Text or binary that starts so; on several columns, leading values. */
+    public static Match prefix(Object start) {
+        return new Match(Json.object().set("prefix", jsonOf(start)));
+    }
+
+    /** {@code from} is inclusive and {@code to} exclusive; null leaves that end open. */
+    public static Match range(@Nullable Object from, @Nullable Object to) {
+        ObjectNode json = Json.object();
+        if (from != null) {
+            json.set("from", jsonOf(from));
+        }
+        if (to != null) {
+            json.set("to", jsonOf(to));
+        }
+        return new Match(json);
+    }
+
+    public static Match isNull() {
+        return new Match(Json.object().put("is_null", true));
+    }
+
+    ObjectNode json() {
+        return Json.object().setAll(json);
+    }
+
+    private static JsonNode jsonOf(@Nullable Object value) {
+        if (value instanceof Collection<?> values) {
+            return Json.MAPPER
+                    .createArrayNode()
+                    .addAll(values.stream().map(Match::jsonOf).toList());
+        }
+        if (value instanceof Object[] values) {
+            return jsonOf(Arrays.asList(values));
+        }
+        // The server reads text as a value of the column's type.
+        return value == null
+                ? Json.MAPPER.nullNode()
+                : Json.object().textNode(Values.text(Type.Primitive.STRING, value));
+    }
+
+    @Override
+    public String toString() {
+        return json.toString();
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Json;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The options of a scan or lookup. Each method returns a changed copy. */
+public final class Read {
+    private static final Read LATEST = new Read(Json.object());
+
+    private final ObjectNode options;
+
+    private Read(ObjectNode options) {
+        this.options = options;
+    }
+
+    /** All columns, with every commit that was acknowledged before the read began. */
+    public static Read latest() {
+        return LATEST;
+    }
+
+    public Read at(long instant) {
+        return new Read(json().put("at", instant));
+    }
+
+    /** The last instant at or before this time. */
+    public Read atTime(Instant time) {
+        return new Read(json().put("at_time", time.toString()));
+    }
+
+    public Read columns(String... names) {
+        return columns(List.of(names));
+    }
+
+    public Read columns(List<String> names) {
+        ObjectNode changed = json();
+        names.forEach(changed.putArray("columns")::add);
+        return new Read(changed);
+    }
+
+    public Read limit(long rows) {
+        return new Read(json().put("limit", rows));
+    }
+
+    /** Lookups only: the page after {@link Rows#nextPage}, at the same instant. */
+    public Read after(String page) {
+        return new Read(json().put("after", page));
+    }
+
+    /** Lookups only: each row's file and position in place of its columns. */
+    public Read addresses() {
+        return new Read(json().put("addresses", true));
+    }
+
+    /** Lookups only: see {@link Rows#explanation}. */
+    public Read explain() {
+        return new Read(json().put("explain", true));
+    }
+
+    ObjectNode json() {
+        return Json.object().setAll(options);
+    }
+
+    String query() {
+        return options.propertyStream()
+                .map(option -> option.getKey() + "=" + Call.escape(textOf(option.getValue())))
+                .collect(Collectors.joining("&", options.isEmpty() ? "" : "?", ""));
+    }
+
+    private static String textOf(JsonNode value) {
+        return value.isArray()
+                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                : value.asText();
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.client;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.store.ObjectStore;
+import java.util.Iterator;
+import java.util.function.Supplier;
+
+/** Writes parts straight to the store, with entries for the indexes that the table has as each part begins. */
+final class StoreUploader implements Uploader {
+    private final PartWriter parts;
+    private final Scheduler scheduler;
+    private final TableSpec first;
+    private final Supplier<TableSpec> current;
+
+    StoreUploader(ObjectStore store, Scheduler scheduler, TableSpec first, Supplier<TableSpec> current) {
+        this.parts = new PartWriter(store, scheduler);
+        this.scheduler = scheduler;
+        this.first = first;
+        this.current = current;
+    }
+
+    @Override
+    public String upload(PartKind kind, Iterator<Object[]> rows) {
+        return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows);
+    }
+
+    @Override
+    public long partBytes() {
+        return 512L << 20;
+    }
+
+    private TableSpec currentSpec() {
+        TableSpec spec = current.get();
+        if (!spec.id().equals(first.id())) {
+            throw ErrorCode.NOT_FOUND.error("Cannot write: the table was dropped and made again. Make a new writer.");
+        }
+        return spec;
+    }
+}

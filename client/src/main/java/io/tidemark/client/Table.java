@@ -1,0 +1,191 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Json;
+import io.tidemark.client.http.RepeatFailedException;
+import io.tidemark.client.http.Servers;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Types;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A handle on a table, by name. */
+public final class Table {
+    private final Servers servers;
+    private final Scheduler scheduler;
+    private final @Nullable ObjectStore store;
+    private final String name;
+    private final String path;
+
+    Table(Servers servers, Scheduler scheduler, @Nullable ObjectStore store, String name) {
+        this.servers = servers;
+        this.scheduler = scheduler;
+        this.store = store;
+        this.name = name;
+        this.path = "/v1/tables/" + Call.escape(name);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public TableInfo info() {
+        return Json.as(TableInfo.class, servers.json(Call.get(path)));
+    }
+
+    /** A writer of rows with the table's present columns. Keep it for as long as the job runs. */
+    public TableWriter writer() {
+        if (store != null) {
+            return writer(store);
+        }
+        Schema schema = spec().schema();
+        return new TableWriter(this, schema, new ServerUploader(servers, path, schema));
+    }
+
+    /** A writer that uploads straight to the cluster's store, whatever the client was built with. */
+    public TableWriter writer(ObjectStore clusterStore) {
+        TableSpec first = spec();
+        return new TableWriter(this, first.schema(), new StoreUploader(clusterStore, scheduler, first, this::spec));
+    }
+
+    /**
+     * Commits prepared parts, all or none; for one key the last part wins. An unknown outcome is repeated for as long as
+     * the client's patience lasts. A repeat under the same request id gets the first instant and changes nothing, even
+     * with other parts. A request that is itself wrong throws, and this attempt has then changed nothing.
+     */
+    public CommitOutcome commit(String requestId, List<String> parts) {
+        return outcome(requestId, commitCall(requestId, Json.object().putPOJO("parts", parts)));
+    }
+
+    /** Commits Parquet files in place, as {@link #commit} does parts. On a keyed table their rows upsert. */
+    public CommitOutcome register(String requestId, List<String> fileUris) {
+        return outcome(
+                requestId,
+                commitCall(requestId, Json.object().putPOJO("files", fileUris).put("upsert", true))
+                        .asLengthy());
+    }
+
+    /** As {@link #register}, except that the first import into a table reads only footers and supersedes nothing. */
+    public CommitOutcome importFiles(String requestId, List<String> fileUris) {
+        return outcome(
+                requestId,
+                commitCall(requestId, Json.object().putPOJO("files", fileUris)).asLengthy());
+    }
+
+    public Rows scan() {
+        return scan(Read.latest());
+    }
+
+    /** Reads the table with no index. Throws {@code expired} for an instant past the retention. */
+    public Rows scan(Read read) {
+        return servers.send(Call.get(path + "/rows" + read.query()).asLengthy(), Rows::new);
+    }
+
+    /** A scan as the bytes of a file. */
+    public Download download(Read read, String mediaType) {
+        return servers.send(Call.get(path + "/rows" + read.query()).asLengthy().accepting(mediaType), Download::new);
+    }
+
+    /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
+    public Index createIndex(IndexDefinition definition) {
+        Index index = index(definition.name());
+        Repeats.create(() -> servers.json(Call.post(path + "/indexes", definition.json())), () -> {
+            IndexStatus found = index.status();
+            return found.columns().equals(definition.columns())
+                    && (definition.layout() == null || definition.layout() == found.layout());
+        });
+        return index;
+    }
+
+    /** A handle; no request is made. */
+    public Index index(String indexName) {
+        return new Index(servers, scheduler, path + "/indexes/" + Call.escape(indexName));
+    }
+
+    public List<IndexStatus> indexes() {
+        return Json.listOf(
+                IndexStatus.class, servers.json(Call.get(path + "/indexes")).path("indexes"));
+    }
+
+    /** Older rows hold null in the new column. */
+    public void addColumn(String column, String type) {
+        try {
+            servers.json(Call.post(
+                    path + "/columns", Json.object().put("name", column).put("type", type)));
+        } catch (RepeatFailedException e) {
+            if (!info().columns().contains(new ColumnDefinition(column, Types.name(Types.parse(type)), false))) {
+                throw e;
+            }
+        }
+    }
+
+    /** The latest events, oldest first. */
+    public List<TimelineEvent> timeline(int limit) {
+        return Json.listOf(
+                TimelineEvent.class,
+                servers.json(Call.get(path + "/timeline?limit=" + limit)).path("events"));
+    }
+
+    /** Runs one full round of compaction, and returns the instant after it. */
+    public long compact() {
+        return servers.json(Call.post(path + "/compact", Json.object()).asLengthy())
+                .path("instant")
+                .asLong();
+    }
+
+    /**
+     * Runs one full round of cleanup, and returns the oldest instant that can still be read.
+     *
+     * @param retention for this round; null for the table's own
+     */
+    public long clean(@Nullable Duration retention) {
+        ObjectNode body =
+                retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
+        return servers.json(Call.post(path + "/clean", body).asLengthy())
+                .path("oldest_instant")
+                .asLong();
+    }
+
+    /** Removes the table and its own files. Imported files stay. */
+    public void drop() {
+        Repeats.drop(() -> servers.json(Call.delete(path)));
+    }
+
+    private TableSpec spec() {
+        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
+    }
+
+    private Call commitCall(String requestId, ObjectNode body) {
+        return Call.post(path + "/commits", body.put("request_id", requestId));
+    }
+
+    private CommitOutcome outcome(String requestId, Call commit) {
+        try {
+            JsonNode instant = servers.json(commit).path("instant");
+            return instant.isIntegralNumber()
+                    ? new CommitOutcome.Done(instant.asLong())
+                    : new CommitOutcome.Unknown(requestId, "The reply has no instant.");
+        } catch (TidemarkException e) {
+            return switch (e.code()) {
+                case REFUSED -> new CommitOutcome.Refused(e.getMessage());
+                case EXPIRED -> new CommitOutcome.Expired(e.getMessage());
+                case UNAVAILABLE, INTERNAL -> new CommitOutcome.Unknown(requestId, e.getMessage());
+                default -> {
+                    // Such an error speaks of this attempt alone, not of the lost one before it.
+                    if (e instanceof RepeatFailedException) {
+                        yield new CommitOutcome.Unknown(requestId, e.getMessage());
+                    }
+                    throw e;
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Json;
+import io.tidemark.client.http.Servers;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.StoreConfig;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster. It is safe to share between threads, as are its tables, indexes and writers.
+ *
+ * <p>Calls spread over the servers, and are repeated on another while one is down, frozen or unavailable. Errors are
+ * {@link TidemarkException}s, whose code says what went wrong.
+ */
+public final class TidemarkClient implements AutoCloseable {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
+        Thread thread = new Thread(work, "tidemark-http");
+        thread.setDaemon(true);
+        return thread;
+    });
+    private final Servers servers;
+    private final @Nullable ObjectStore store;
+
+    private TidemarkClient(Builder builder) {
+        this.servers = new Servers(builder.urls, builder.token, builder.tls, builder.patience, threads);
+        this.store = builder.store;
+    }
+
+    public static Builder builder(List<URI> servers) {
+        return new Builder(servers);
+    }
+
+    public static final class Builder {
+        private final List<URI> urls;
+        private @Nullable String token;
+        private @Nullable SSLContext tls;
+        private @Nullable ObjectStore store;
+        private Duration patience = Duration.ofMinutes(1);
+
+        private Builder(List<URI> urls) {
+            this.urls = List.copyOf(urls);
+        }
+
+        public Builder token(@Nullable String token) {
+            this.token = token;
+            return this;
+        }
+
+        /** In place of the JVM's default. */
+        public Builder tls(SSLContext tls) {
+            this.tls = tls;
+            return this;
+        }
+
+        /** Trusts only the PEM certificates in this file. */
+        public Builder trust(Path certificates) {
+            return tls(Certificates.trusting(certificates));
+        }
+
+        /** The cluster's store, which the caller closes. Writers upload straight to it; without one, through a server. */
+        public Builder store(ObjectStore store) {
+            this.store = store;
+            return this;
+        }
+
+        /** How long a call is repeated before it fails as {@code unavailable}. One minute by default. */
+        public Builder patience(Duration patience) {
+            if (patience.compareTo(Duration.ofMillis(100)) < 0) {
+                throw ErrorCode.INVALID.error("Invalid patience " + patience + ": it must be at least 100 ms");
+            }
+            this.patience = patience;
+            return this;
+        }
+
+        public TidemarkClient build() {
+            return new TidemarkClient(this);
+        }
+    }
+
+    /**
+     * Throws {@code exists} if the name is in use.
+     *
+     * @param key empty for a table that only appends
+     * @param retention how long older instants stay readable; null for the default
+     */
+    public Table createTable(
+            String name, List<ColumnDefinition> columns, List<String> key, @Nullable Duration retention) {
+        ObjectNode body =
+                Json.object().put("name", name).putPOJO("columns", columns).putPOJO("key", key);
+        if (retention != null) {
+            body.put("retain_seconds", retention.toSeconds());
+        }
+        Table table = table(name);
+        Repeats.create(() -> post("/v1/tables", body), () -> {
+            TableInfo found = table.info();
+            Schema wanted = Schemas.create(columns, key);
+            return found.key().equals(key)
+                    && found.columns()
+                            .equals(wanted.columns().stream()
+                                    .map(ColumnDefinition::of)
+                                    .toList());
+        });
+        return table;
+    }
+
+    /** A handle; no request is made. */
+    public Table table(String name) {
+        return new Table(servers, scheduler, store, name);
+    }
+
+    public List<String> tableNames() {
+        return Json.listOf(String.class, get("/v1/tables").path("tables"));
+    }
+
+    /** The columns of a Parquet file in a place that the cluster may import from. */
+    public List<ColumnDefinition> columnsOf(String fileUri) {
+        return Json.listOf(
+                ColumnDefinition.class,
+                get("/v1/columns?file=" + Call.escape(fileUri)).path("columns"));
+    }
+
+    /** The files that importing a file or a folder would take. */
+    public List<String> filesAt(String placeUri) {
+        return Json.listOf(
+                String.class,
+                servers.json(Call.get("/v1/files?place=" + Call.escape(placeUri))
+                                .asLengthy())
+                        .path("files"));
+    }
+
+    /** Where the cluster's store is, for {@link io.tidemark.store.Stores#open}. */
+    public StoreConfig storeConfig() {
+        return Json.as(StoreConfig.class, get("/v1/store"));
+    }
+
+    /** Any route of the HTTP API. */
+    public JsonNode get(String path) {
+        return servers.json(Call.get(path));
+    }
+
+    /** Any route of the HTTP API. The request may be sent more than once. */
+    public JsonNode post(String path, Object json) {
+        return servers.json(Call.post(path, json).asLengthy());
+    }
+
+    @Override
+    public void close() {
+        servers.close();
+        scheduler.close();
+    }
+}

@@ -1,0 +1,4 @@
+package io.tidemark.client;
+
+/** One record of a table's timeline. */
+public record TimelineEvent(long instant, String time, String kind, String detail) {}

@@ -1,0 +1,13 @@
+package io.tidemark.client;
+
+import io.tidemark.format.part.PartKind;
+import java.util.Iterator;
+
+/** A way to get a part into the store. */
+interface Uploader {
+    /** Returns the part's token. */
+    String upload(PartKind kind, Iterator<Object[]> rows);
+
+    /** Roughly how many bytes of values one part should hold. */
+    long partBytes();
+}

@@ -1,0 +1,43 @@
+package io.tidemark.client.http;
+
+import io.tidemark.format.text.MediaType;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * One request, which may be sent more than once and to any server.
+ *
+ * @param lengthy it may take any time, for as long as its server shows signs of life
+ */
+public record Call(String method, String path, MediaType bodyType, byte[] body, String accept, boolean lengthy) {
+    private static final byte[] NO_BODY = {};
+
+    public static Call get(String path) {
+        return of("GET", path, MediaType.JSON, NO_BODY);
+    }
+
+    public static Call delete(String path) {
+        return of("DELETE", path, MediaType.JSON, NO_BODY);
+    }
+
+    public static Call post(String path, Object json) {
+        return of("POST", path, MediaType.JSON, Json.bytes(json));
+    }
+
+    public static Call of(String method, String path, MediaType bodyType, byte[] body) {
+        return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false);
+    }
+
+    public Call asLengthy() {
+        return new Call(method, path, bodyType, body, accept, true);
+    }
+
+    public Call accepting(String mediaType) {
+        return new Call(method, path, bodyType, body, mediaType, lengthy);
+    }
+
+    /** Text as one path segment or query value. */
+    public static String escape(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

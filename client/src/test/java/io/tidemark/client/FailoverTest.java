@@ -1,0 +1,139 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.FakeServer.cut;
+import static io.tidemark.client.FakeServer.error;
+import static io.tidemark.client.FakeServer.reply;
+import static org.assertj.core.api.Assertions.*;
+
+import com.sun.net.httpserver.HttpHandler;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+    private static final HttpHandler DONE = reply(200, "{\"instant\":7}");
+    private static final String ROWS_START =
+            "{\"instant\":7,\"columns\":[{\"name\":\"a\",\"type\":\"long\"}],\"rows\":[";
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable resource : opened) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void anUnknownOutcomeIsRepeatedUnderTheSameRequestId() throws IOException {
+        FakeServer server = server(error(ErrorCode.UNAVAILABLE), cut("{\"inst"), reply(502, "{}"), DONE);
+        assertThat(table(server.url()).commit("r1", List.of("p"))).isEqualTo(new CommitOutcome.Done(7));
+        assertThat(server.bodies).hasSize(4).containsOnly("{\"parts\":[\"p\"],\"request_id\":\"r1\"}");
+    }
+
+    @Test
+    void eachOutcomeHasItsOwnValue() throws IOException {
+        assertThat(commit(error(ErrorCode.REFUSED))).isEqualTo(new CommitOutcome.Refused("because"));
+        assertThat(commit(error(ErrorCode.EXPIRED))).isEqualTo(new CommitOutcome.Expired("because"));
+        assertThat(commit(error(ErrorCode.INTERNAL))).isEqualTo(new CommitOutcome.Unknown("r1", "because"));
+        assertThatThrownBy(() -> commit(error(ErrorCode.INVALID)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+
+        URI overloaded = server(error(ErrorCode.UNAVAILABLE)).url();
+        TidemarkClient impatient = open(TidemarkClient.builder(List.of(overloaded))
+                .patience(Duration.ofMillis(300))
+                .build());
+        assertThat(impatient.table("t").commit("r1", List.of("p"))).isInstanceOf(CommitOutcome.Unknown.class);
+    }
+
+    @Test
+    void anErrorAfterALostAttemptLeavesTheOutcomeUnknown() throws IOException {
+        assertThat(commit(cut("{"), error(ErrorCode.UNAUTHORIZED))).isInstanceOf(CommitOutcome.Unknown.class);
+    }
+
+    @Test
+    void commitsLeaveAFrozenServer() throws IOException {
+        // The kernel accepts its connections, and nothing ever reads them.
+        ServerSocket frozen = open(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+        Table table = table(
+                URI.create("http://127.0.0.1:" + frozen.getLocalPort()),
+                server(DONE).url());
+        for (int i = 0; i < 10; i++) {
+            assertThat(table.commit("r" + i, List.of("p"))).isEqualTo(new CommitOutcome.Done(7));
+        }
+    }
+
+    @Test
+    void aSlowRequestOnALiveServerIsNotSentTwice() throws IOException {
+        HttpHandler slow = exchange -> {
+            LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+            DONE.handle(exchange);
+        };
+        FakeServer first = server(slow);
+        FakeServer second = server(slow);
+        assertThat(table(first.url(), second.url()).compact()).isEqualTo(7);
+        assertThat(first.bodies.size() + second.bodies.size()).isEqualTo(1);
+    }
+
+    @Test
+    void aDropThatTripsOverItsOwnLostAttemptSucceeds() throws IOException {
+        table(server(cut("{"), error(ErrorCode.NOT_FOUND)).url()).drop();
+        assertThatThrownBy(table(server(error(ErrorCode.NOT_FOUND)).url())::drop)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void rowsThatAreCutShortNeverJustEnd() throws IOException {
+        for (String sent : List.of("{\"a\":1}", "{\"a\":1},{\"a\":2", "{\"a\":1}]", "{\"a\":1}],\"stats\":{}")) {
+            for (HttpHandler ending : List.of(cut(ROWS_START + sent), reply(200, ROWS_START + sent))) {
+                TidemarkClient client =
+                        open(TidemarkClient.builder(List.of(server(ending).url()))
+                                .patience(Duration.ofMillis(300))
+                                .build());
+                assertThatThrownBy(() -> client.table("t").scan().toList())
+                        .as(sent)
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            }
+        }
+        Table table = table(server(cut("a\r\n1\r\n")).url());
+        assertThatThrownBy(() -> table.download(Read.latest(), "text/csv").transferTo(OutputStream.nullOutputStream()))
+                .hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aReadThatFailsBeforeItsFirstRowIsRepeatedUnseen() throws IOException {
+        String whole = ROWS_START + "{\"a\":1},{\"a\":null}],\"stats\":{\"index_reads\":2},\"next\":\"n\"}";
+        Rows rows = table(server(cut(ROWS_START), reply(200, whole)).url())
+                .index("i")
+                .lookup(Match.equalTo(1L));
+        assertThat(rows.toList()).containsExactly(new Object[] {1L}, new Object[] {null});
+        assertThat(rows.stats()).isEqualTo(new ReadStats(2, 0, 0));
+        assertThat(rows.nextPage()).contains("n");
+    }
+
+    private CommitOutcome commit(HttpHandler... steps) throws IOException {
+        return table(server(steps).url()).commit("r1", List.of("p"));
+    }
+
+    private FakeServer server(HttpHandler... steps) throws IOException {
+        return open(new FakeServer(steps));
+    }
+
+    private Table table(URI... urls) {
+        return open(TidemarkClient.builder(List.of(urls)).build()).table("t");
+    }
+
+    private <T extends AutoCloseable> T open(T resource) {
+        opened.add(resource);
+        return resource;
+    }
+}
