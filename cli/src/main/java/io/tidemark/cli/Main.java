@@ -1,37 +1,80 @@
 package io.tidemark.cli;
 
-import io.tidemark.core.TidemarkException;
-import picocli.CommandLine;
+import io.tidemark.cli.table.CleanCommand;
 import picocli.CommandLine.Command;
+import io.tidemark.cli.table.CompactCommand;
+import io.tidemark.cli.write.DeleteCommand;
+import io.tidemark.cli.write.ImportCommand;
+import io.tidemark.cli.index.IndexCommand;
+import java.util.List;
+import io.tidemark.cli.read.LookupCommand;
+import java.io.PrintWriter;
+import io.tidemark.cli.read.ScanCommand;
+import java.nio.charset.StandardCharsets;
+import io.tidemark.cli.table.TableCommand;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.table.TimelineCommand;
+import io.tidemark.cli.write.WriteCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-
+import picocli.CommandLine.UnmatchedArgumentException;
 /** The entry point. A command reports a failure by throwing {@link TidemarkException}. */
 @Command(
         name = "tidemark",
         description = "Exact indexes for live Parquet tables on object storage.",
         version = "tidemark 0.1.0",
         mixinStandardHelpOptions = true,
+        usageHelpWidth = 100,
         scope = ScopeType.INHERIT,
         subcommands = {
+            TableCommand.class,
+            ImportCommand.class,
+            WriteCommand.class,
+            DeleteCommand.class,
+            ScanCommand.class,
+            IndexCommand.class,
+            LookupCommand.class,
+            TimelineCommand.class,
+            CompactCommand.class,
+            CleanCommand.class,
             CommandLine.HelpCommand.class,
         })
-public final class Main {
-    private Main() {}
+public final class Main implements Terminal.Owner {
+    private final Terminal terminal;
 
-    public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+    private Main(Terminal terminal) {
+        this.terminal = terminal;
     }
 
-    static CommandLine commandLine() {
-        return new CommandLine(new Main())
+    public static void main(String[] arguments) {
+        System.exit(run(Terminal.system(), arguments));
+    }
+
+    /** Returns the exit status. */
+    public static int run(Terminal terminal, String... arguments) {
+        Failures failures = new Failures(terminal, List.of(arguments).contains("--json"));
+        CommandLine root = new CommandLine(new Main(terminal))
+                .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setExecutionExceptionHandler((failure, command, parsed) -> {
-                    if (!(failure instanceof TidemarkException)) {
-                        throw failure;
-                    }
-                    command.getErr().println("tidemark: " + failure.getMessage());
-                    return 1;
-                });
+                .setParameterExceptionHandler(failures)
+                .setExecutionExceptionHandler(failures);
+        root.getCommandSpec()
+                .usageMessage()
+                .footerHeading("%nFrom a folder of Parquet files to a lookup:%n")
+                .footer(
+                        "  tidemark cluster up --allow ./parcels",
+                        "  tidemark import parcels ./parcels",
+                        "  tidemark index create parcels postcode",
+                        "  tidemark lookup parcels postcode 'SW1A 1AA'");
+        return root.execute(arguments);
+    }
+
+    @Override
+    public Terminal terminal() {
+        return terminal;
     }
 }

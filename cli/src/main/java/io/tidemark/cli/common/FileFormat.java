@@ -1,0 +1,34 @@
+package io.tidemark.cli.common;
+
+import java.util.Arrays;
+import io.tidemark.core.ErrorCode;
+import java.util.List;
+import java.util.Locale;
+import io.tidemark.format.text.MediaType;
+/** The formats of files, as options and file names spell them. */
+public enum FileFormat {
+    CSV(MediaType.CSV, ".csv", ".tsv", ".txt"),
+    JSONL(MediaType.JSON_LINES, ".jsonl", ".ndjson"),
+    JSON(MediaType.JSON, ".json"),
+    PARQUET(MediaType.PARQUET, ".parquet", ".parq", ".pq");
+
+    private final MediaType type;
+    private final List<String> endings;
+
+    FileFormat(MediaType type, String... endings) {
+        this.type = type;
+        this.endings = List.of(endings);
+    }
+
+    public MediaType type() {
+        return type;
+    }
+
+    public static FileFormat ofName(String file) {
+        return Arrays.stream(values())
+                .filter(format -> format.endings.stream().anyMatch(file.toLowerCase(Locale.ROOT)::endsWith))
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.INVALID.error(
+                        "Cannot tell the format of '" + file + "' from its name. Add --format csv, jsonl or parquet."));
+    }
+}

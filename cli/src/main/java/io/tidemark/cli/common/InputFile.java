@@ -1,0 +1,99 @@
+package io.tidemark.cli.common;
+import io.tidemark.format.parquet.ParquetFiles;
+
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.text.ColumnGuesser;
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.core.ErrorCode;
+import java.nio.file.Files;
+import io.tidemark.store.FolderStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.List;
+import io.tidemark.format.text.Lookahead;
+import io.tidemark.format.text.MediaType;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectStore;
+import java.nio.file.Path;
+import io.tidemark.core.ReadCache;
+import io.tidemark.format.text.RowInput;
+import io.tidemark.core.Scheduler;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import java.util.function.Supplier;
+import io.tidemark.core.TidemarkException;
+import java.io.UncheckedIOException;
+/** A user's file of rows, or standard input. Errors name it. */
+public record InputFile(Terminal terminal, String name, MediaType type, CsvOptions csv) {
+    public static final String STANDARD_INPUT = "-";
+
+    public Stream<Object[]> rows(List<Column> columns, Scheduler scheduler) {
+        RowInput reader = new RowInput(scheduler);
+        InputStream input = open();
+        Iterator<Object[]> rows = naming(() -> type == MediaType.PARQUET && isRegularFile()
+                ? reader.readParquet(localFiles(), path().toUri().toString(), columns)
+                : reader.read(type, input, columns, csv));
+        Iterable<Object[]> named = () -> new Lookahead<>() {
+            @Override
+            protected Object @Nullable [] read() {
+                return naming(rows::hasNext) ? naming(rows::next) : null;
+            }
+        };
+        return StreamSupport.stream(named.spliterator(), false).onClose(() -> close(input));
+    }
+
+    public List<ColumnDefinition> columns(Scheduler scheduler) {
+        InputStream input = open();
+        try {
+            return naming(() -> switch (type) {
+                case CSV -> ColumnGuesser.ofCsv(input, csv.charset());
+                case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input);
+                case PARQUET -> new ParquetFiles(localFiles(), scheduler, new ReadCache(scheduler, 0))
+                        .columnsOf(path().toUri().toString());
+            });
+        } finally {
+            close(input);
+        }
+    }
+
+    private Path path() {
+        return terminal.folder().resolve(name).normalize();
+    }
+
+    private boolean isRegularFile() {
+        return !name.equals(STANDARD_INPUT) && Files.isRegularFile(path());
+    }
+
+    private InputStream open() {
+        if (name.equals(STANDARD_INPUT)) {
+            return terminal.in();
+        }
+        try {
+            return new java.io.FileInputStream(path().toFile());
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot open " + e.getMessage(), e);
+        }
+    }
+
+    private <T> T naming(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (TidemarkException e) {
+            throw e.code().error((name.equals(STANDARD_INPUT) ? "standard input" : name) + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static ObjectStore localFiles() {
+        return new FolderStore(Path.of("/"));
+    }
+
+    private static void close(InputStream input) {
+        try {
+            input.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What the commands share: finding the cluster, the terminal, and output for people and scripts. */
+package io.tidemark.cli.common;

@@ -1,0 +1,2 @@
+/** Commands for indexes. */
+package io.tidemark.cli.index;

@@ -1,0 +1,70 @@
+package io.tidemark.cli.read;
+
+import picocli.CommandLine.Command;
+import io.tidemark.client.Count;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.cli.common.FileFormat;
+import java.io.IOException;
+import io.tidemark.client.Index;
+import java.util.List;
+import io.tidemark.client.Match;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.tidemark.client.Read;
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+@Command(
+        name = "lookup",
+        description = "Find rows through a ready index.",
+        footer = {
+            "  tidemark lookup parcels postcode 'SW1A 1AA'",
+            "  tidemark lookup parcels postcode --prefix SW1 --count",
+            "  tidemark lookup parcels id p-17 --at 2027-01-05T10:00:00Z --explain"
+        })
+public final class LookupCommand extends ReadingCommand {
+    @Parameters(index = "1", paramLabel = "INDEX", description = "The index's name.")
+    private String name;
+
+    @Mixin
+    private MatchOptions condition;
+
+    @Option(names = "--count", description = "Print only how many rows match.")
+    private boolean count;
+
+    @Option(names = "--addresses", description = "Print each row's file and position in place of its columns.")
+    private boolean addresses;
+
+    @Option(names = "--after", paramLabel = "PAGE", description = "Go on from where --limit stopped, at the same instant.")
+    private @Nullable String after;
+
+    @Option(names = "--explain", description = "Also say which runs and files were read, and why.")
+    private boolean explain;
+
+    @Override
+    protected void run(TidemarkClient client, Table table) throws IOException {
+        Index index = table.index(name);
+        Match match = condition.match(terminal(), index);
+        Read read = lookupRead();
+        if (count) {
+            Count counted = index.count(match, read);
+            report(counted, () -> {
+                terminal().println(Long.toString(counted.count()));
+                RowPrinter.explain(Objects.requireNonNullElse(counted.explain(), List.of()), counted.stats(), terminal().err());
+            });
+        } else {
+            print(() -> index.lookup(match, read), type -> index.download(match, read, type));
+        }
+    }
+
+    private Read lookupRead() {
+        if (explain && (chosenFormat() == FileFormat.CSV || chosenFormat() == FileFormat.PARQUET)) {
+            throw ErrorCode.INVALID.error("CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
+        }
+        Read read = addresses ? read().addresses() : read();
+        read = after == null ? read : read.after(after);
+        return explain ? read.explain() : read;
+    }
+}

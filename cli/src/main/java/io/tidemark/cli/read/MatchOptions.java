@@ -1,0 +1,81 @@
+package io.tidemark.cli.read;
+
+import java.util.ArrayList;
+import io.tidemark.core.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.tidemark.client.Index;
+import java.util.List;
+import io.tidemark.client.Match;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.common.Tuples;
+/** The options that say what a lookup asks for. */
+final class MatchOptions {
+    @Parameters(index = "2..*", paramLabel = "VALUE", description = "Rows that equal any of these. On several columns, a JSON array.")
+    private List<String> values = new ArrayList<>();
+
+    @Option(names = "--values-from", paramLabel = "FILE", description = "The values, one a line.")
+    private @Nullable Path valuesFile;
+
+    @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")
+    private @Nullable String prefix;
+
+    @Option(names = "--from", paramLabel = "VALUE", description = "Rows from this value on.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "VALUE", description = "Rows before this value.")
+    private @Nullable String to;
+
+    @Option(names = "--null", description = "Rows with no value.")
+    private boolean isNull;
+
+    private @Nullable Boolean severalColumns;
+
+    Match match(Terminal terminal, Index index) {
+        List<Match> given = new ArrayList<>();
+        if (!values.isEmpty() || valuesFile != null) {
+            given.add(Match.in(allValues(terminal).stream().map(text -> value(text, index)).toList()));
+        }
+        if (prefix != null) {
+            given.add(Match.prefix(value(prefix, index)));
+        }
+        if (from != null || to != null) {
+            given.add(Match.range(from == null ? null : value(from, index), to == null ? null : value(to, index)));
+        }
+        if (isNull) {
+            given.add(Match.isNull());
+        }
+        if (given.size() != 1) {
+            throw ErrorCode.INVALID.error("Give one condition: values, --prefix, --from and --to, or --null");
+        }
+        return given.getFirst();
+    }
+
+    private List<String> allValues(Terminal terminal) {
+        if (valuesFile == null) {
+            return values;
+        }
+        try {
+            String text = Files.readString(terminal.folder().resolve(valuesFile)).replaceFirst("^\uFEFF", "");
+            return Stream.concat(values.stream(), text.lines().filter(line -> !line.isEmpty())).toList();
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot read UTF-8 text from " + valuesFile + ": " + e, e);
+        }
+    }
+
+    /** Only text that looks like an array costs a request, to learn whether it is one. */
+    private Object value(String text, Index index) {
+        if (!text.startsWith("[")) {
+            return text;
+        }
+        if (severalColumns == null) {
+            severalColumns = index.status().columns().size() > 1;
+        }
+        return severalColumns ? Tuples.parse(text) : text;
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.cli.read;
+
+import java.util.ArrayList;
+import io.tidemark.client.Download;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.cli.common.FileFormat;
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.tidemark.client.Read;
+import io.tidemark.client.Rows;
+import java.util.function.Supplier;
+import io.tidemark.cli.common.TableBoundCommand;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+/** A command that prints rows. */
+abstract class ReadingCommand extends TableBoundCommand {
+    @Option(names = "--at", paramLabel = "WHEN", description = "An instant, or a time such as 2027-01-05T10:00:00Z. Default: the latest.")
+    private @Nullable String at;
+
+    @Option(names = "--columns", paramLabel = "COLUMN", split = ",", description = "Only these columns.")
+    private List<String> columns = new ArrayList<>();
+
+    @Option(names = "--limit", paramLabel = "N", description = "At most this many rows.")
+    private @Nullable Long limit;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "csv, jsonl, json or parquet. Default: by the name of --output, or else a table.")
+    private @Nullable FileFormat format;
+
+    @Option(names = {"-o", "--output"}, paramLabel = "FILE", description = "Write to this file, which appears only when it is complete.")
+    private @Nullable Path output;
+
+    @Option(names = "--raw-text", description = "In CSV, put no apostrophe before text that a spreadsheet would run.")
+    private boolean rawText;
+
+    final Read read() {
+        Read read = at == null ? Read.latest() : readAt(at);
+        read = columns.isEmpty() ? read : read.columns(columns);
+        return limit == null ? read : read.limit(limit);
+    }
+
+    /** Files come ready-made from the server; the rest is made here from rows. */
+    final void print(Supplier<Rows> rows, Function<String, Download> download) throws IOException {
+        FileFormat chosen = chosenFormat();
+        try (Destination destination = new Destination(terminal(), output)) {
+            if (chosen == null || chosen == FileFormat.JSONL) {
+                try (Rows answer = rows.get()) {
+                    RowPrinter.print(answer, chosen != null, destination.stream(), terminal().err());
+                }
+            } else {
+                try (Download answer = download.apply(chosen.type().contentType() + (rawText ? "; raw-text=true" : ""))) {
+                    answer.transferTo(destination.stream());
+                }
+            }
+            destination.finish();
+        }
+    }
+
+    final @Nullable FileFormat chosenFormat() {
+        if (json() && format != null && format != FileFormat.JSON) {
+            throw ErrorCode.INVALID.error("Give --json or --format, not both");
+        }
+        if (json()) {
+            return FileFormat.JSON;
+        }
+        return format == null && output != null ? FileFormat.ofName(output.toString()) : format;
+    }
+
+    private static Read readAt(String when) {
+        try {
+            return when.matches("[0-9]{1,18}")
+                    ? Read.latest().at(Long.parseLong(when))
+                    : Read.latest().atTime(OffsetDateTime.parse(when.replaceFirst(" ", "T")).toInstant());
+        } catch (DateTimeParseException e) {
+            throw ErrorCode.INVALID.error("Invalid --at '" + when
+                    + "'. Give an instant from 'tidemark timeline', or a time with its zone, such as 2027-01-05T10:00:00Z.", e);
+        }
+    }
+}

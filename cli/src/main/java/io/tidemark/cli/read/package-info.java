@@ -1,0 +1,2 @@
+/** Commands that read rows. */
+package io.tidemark.cli.read;

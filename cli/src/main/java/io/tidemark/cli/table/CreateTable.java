@@ -1,0 +1,85 @@
+package io.tidemark.cli.table;
+
+import java.util.ArrayList;
+import io.tidemark.format.schema.ColumnDefinition;
+import picocli.CommandLine.Command;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import io.tidemark.cli.common.InputOptions;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.client.Table;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.TableInfo;
+import io.tidemark.client.TidemarkClient;
+@Command(
+        name = "create",
+        description = "Create a table, from a list of columns or from a file's.",
+        footer = {
+            "  tidemark table create parcels id:string grams:long --key id",
+            "  tidemark table create parcels --from parcels.csv --key id",
+            "  tidemark table create parcels --from parcels.csv 'price:decimal(9,2)'"
+        })
+final class CreateTable extends TableBoundCommand {
+    @Parameters(
+            index = "1..*",
+            paramLabel = "NAME:TYPE",
+            description = "A column; with --from, it replaces the file's column of that name. Types: string, long, int, double,"
+                    + " float, boolean, date, timestamp, timestamptz, decimal(p,s), uuid, binary, list<T>, map<K,V>, struct<a:T>.")
+    private List<String> columns = new ArrayList<>();
+
+    @Option(names = "--from", paramLabel = "FILE", description = "Take the columns from a Parquet, CSV or JSON Lines file. No rows are written.")
+    private @Nullable String from;
+
+    @Option(names = "--required", paramLabel = "COLUMN", split = ",", description = "Columns that may not be null.")
+    private List<String> required = new ArrayList<>();
+
+    @Mixin
+    private NewTableOptions options;
+
+    @Mixin
+    private InputOptions input;
+
+    @Override
+    protected void run(TidemarkClient client, Table table) throws IOException {
+        List<ColumnDefinition> definitions = new ArrayList<>();
+        if (from != null) {
+            try (SystemScheduler scheduler = new SystemScheduler()) {
+                definitions.addAll(input.file(terminal(), from).columns(scheduler));
+            }
+        }
+        List<String> inFile = definitions.stream().map(ColumnDefinition::name).toList();
+        for (String text : columns) {
+            ColumnDefinition column = parse(text);
+            if (inFile.contains(column.name())) {
+                definitions.set(inFile.indexOf(column.name()), column);
+            } else {
+                definitions.add(column);
+            }
+        }
+        // Refuses a name that is no column.
+        Schema schema = Schemas.create(definitions, List.of());
+        required.forEach(schema::column);
+        definitions.replaceAll(column ->
+                new ColumnDefinition(column.name(), column.type(), column.required() || required.contains(column.name())));
+        TableInfo created = options.create(client, table.name(), definitions).info();
+        report(created, () -> {
+            terminal().println("Created table " + created.name() + ".\n");
+            ShowTable.printColumns(terminal(), created);
+        });
+    }
+
+    static ColumnDefinition parse(String text) {
+        String[] parts = text.split(":", 2);
+        if (parts.length < 2) {
+            throw ErrorCode.INVALID.error("Invalid column '" + text + "'. Write it as NAME:TYPE, such as " + text + ":string.");
+        }
+        return new ColumnDefinition(parts[0], parts[1], false);
+    }
+}

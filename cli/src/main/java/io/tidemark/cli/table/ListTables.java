@@ -1,0 +1,16 @@
+package io.tidemark.cli.table;
+
+import io.tidemark.cli.common.ClientCommand;
+import picocli.CommandLine.Command;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.client.TidemarkClient;
+@Command(name = "list", description = "List the tables.", footer = "  tidemark table list")
+final class ListTables extends ClientCommand {
+    @Override
+    protected void run(TidemarkClient client) throws IOException {
+        List<String> names = client.tableNames();
+        report(Map.of("tables", names), () -> names.forEach(terminal()::println));
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.cli.table;
+
+import io.tidemark.format.schema.ColumnDefinition;
+import picocli.CommandLine.Command;
+import java.time.Duration;
+import io.tidemark.cli.common.Durations;
+import java.io.IOException;
+import java.util.List;
+import io.tidemark.cli.index.ListIndexes;
+import io.tidemark.client.Table;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.TableInfo;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.common.TextTable;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cli.common.Words;
+@Command(name = "show", description = "Show a table's size, columns and indexes.", footer = "  tidemark table show parcels")
+final class ShowTable extends TableBoundCommand {
+    @Override
+    protected void run(TidemarkClient client, Table table) throws IOException {
+        TableInfo info = table.info();
+        report(info, () -> {
+            terminal().println("Table " + info.name() + " at instant " + info.instant() + ": " + Words.count(info.storedRows(), "stored row")
+                    + " in " + Words.count(info.files(), "file") + ", " + Words.bytes(info.bytes()) + ".");
+            terminal().println("Instants are kept for " + Durations.text(Duration.ofSeconds(info.retainSeconds()))
+                    + "; the oldest is " + info.oldestInstant() + ".\n");
+            printColumns(terminal(), info);
+            if (!info.indexes().isEmpty()) {
+                terminal().println("");
+                ListIndexes.print(terminal(), info.indexes());
+            }
+        });
+    }
+
+    static void printColumns(Terminal terminal, TableInfo info) {
+        TextTable table = new TextTable(terminal::println, List.of("COLUMN", "TYPE", ""));
+        for (ColumnDefinition column : info.columns()) {
+            String note = info.key().contains(column.name()) ? "key" : column.required() ? "required" : "";
+            table.add(List.of(column.name(), column.type(), note));
+        }
+        table.flush();
+    }
+}

@@ -1,0 +1,8 @@
+package io.tidemark.cli.table;
+
+import picocli.CommandLine.Command;
+@Command(
+        name = "table",
+        description = "Create, show, change and drop tables.",
+        subcommands = {CreateTable.class, ListTables.class, ShowTable.class, AddColumn.class, DropTable.class})
+public final class TableCommand {}

@@ -1,0 +1,2 @@
+/** Commands for tables and their upkeep. */
+package io.tidemark.cli.table;

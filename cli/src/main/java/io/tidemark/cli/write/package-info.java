@@ -1,0 +1,2 @@
+/** Commands that change a table's rows. */
+package io.tidemark.cli.write;
