@@ -1,0 +1,32 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.ObjectStore;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. */
+public final class RunWriter {
+    private final ExternalSort sort;
+    private final ParquetFiles parquet;
+
+    public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
+        this.sort = new ExternalSort(store, scheduler, RunLimits.DEFAULT);
+        this.parquet = parquet;
+    }
+
+    /**
+     * Returns the shards of a run that covers the files in this order; none if they have no rows.
+     *
+     * @param piece the run is only to be merged, so it is not compressed and its shards may overlap
+     */
+    public List<Shard> index(IndexSpec index, List<ParquetSource> files, boolean piece, Supplier<String> newLocation) {
+        List<ExternalSort.FileKeys> keys = files.stream()
+                .map(file -> new ExternalSort.FileKeys(
+                        file.location(), file.rows(), sink -> parquet.open(file).readKeys(index.columns(), sink)))
+                .toList();
+        return sort.sort(index.layout(), keys, piece, newLocation);
+    }
+}
