@@ -3,6 +3,7 @@ package io.tidemark.engine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ObjectStore;
 
 /** Everything through which a node touches the world, so that a simulation can replace it. */

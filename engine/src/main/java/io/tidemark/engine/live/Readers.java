@@ -2,6 +2,7 @@ package io.tidemark.engine.live;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;

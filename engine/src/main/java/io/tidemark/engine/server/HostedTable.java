@@ -8,6 +8,8 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DiscardRun;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.job.ReadPins;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.read.TableSource;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;

@@ -7,6 +7,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.rpc.ServerDirectory;

@@ -1,6 +1,7 @@
 package io.tidemark.engine.task;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.upkeep.Compactor;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;

@@ -3,6 +3,7 @@ package io.tidemark.engine.task;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.RunWriter;
 import java.util.List;
 
 /** Writes the entries of some files. A {@code piece} is only an input for a merge. */

@@ -1,6 +1,7 @@
 package io.tidemark.engine.task;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.upkeep.Settler;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TailCommit;

@@ -3,6 +3,7 @@ package io.tidemark.engine.upkeep;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.live.Readers;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.store.Upload;
