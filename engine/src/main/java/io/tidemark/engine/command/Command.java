@@ -12,6 +12,7 @@ import java.time.Duration;
 @JsonSubTypes({
     @JsonSubTypes.Type(Commit.class),
     @JsonSubTypes.Type(AddColumn.class),
+    @JsonSubTypes.Type(AlterTable.class),
     @JsonSubTypes.Type(DropTable.class),
     @JsonSubTypes.Type(Compact.class),
     @JsonSubTypes.Type(Clean.class),

@@ -8,14 +8,22 @@ import io.tidemark.timeline.state.Ledger;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits parts, and then files that are taken in place, atomically.
  *
  * @param upsert never treat the files as a keyed table's first import
  * @param handOver cleanup may delete the files once they have expired
+ * @param catalog takes the place of parts and files in a commit of the Iceberg catalog
  */
-public record Commit(String requestId, List<String> parts, List<String> files, boolean upsert, boolean handOver)
+public record Commit(
+        String requestId,
+        List<String> parts,
+        List<String> files,
+        boolean upsert,
+        boolean handOver,
+        @Nullable CatalogFiles catalog)
         implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
 
@@ -26,7 +34,11 @@ public record Commit(String requestId, List<String> parts, List<String> files, b
     }
 
     public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
-        this(requestId, parts, files, upsert, false);
+        this(requestId, parts, files, upsert, false, null);
+    }
+
+    public static Commit of(String requestId, CatalogFiles catalog, boolean upsert, boolean handOver) {
+        return new Commit(requestId, List.of(), List.of(), upsert, handOver, catalog);
     }
 
     @Override
@@ -52,6 +64,9 @@ public record Commit(String requestId, List<String> parts, List<String> files, b
 
     @Override
     public Duration timeout() {
-        return Command.super.timeout().plusMillis(200L * (parts.size() + files.size()));
+        int inputs = parts.size()
+                + files.size()
+                + (catalog == null ? 0 : catalog.sources().size());
+        return Command.super.timeout().plusMillis(200L * inputs);
     }
 }

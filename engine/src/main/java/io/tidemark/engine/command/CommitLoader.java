@@ -19,6 +19,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
 final class CommitLoader {
@@ -42,6 +43,7 @@ final class CommitLoader {
     private final boolean firstImport;
     private final List<PartToken> tokens;
     private final List<String> files;
+    private final @Nullable CatalogFiles catalog;
     /** Names what this server writes for the files: their keys, and entries while a build is closing. */
     private final UploadName upload;
 
@@ -56,9 +58,12 @@ final class CommitLoader {
                 && commit.parts().isEmpty()
                 && !commit.upsert();
         this.tokens = commit.parts().stream().map(PartToken::parse).toList();
-        this.files = commit.files().stream().map(leader.imports()::check).toList();
+        this.catalog = commit.catalog();
+        this.files = catalog == null
+                ? commit.files().stream().map(leader.imports()::check).toList()
+                : catalog.checkedLocations(table.id(), leader.imports());
         this.upload = new UploadName(state.instant(), node.scheduler().uniqueName());
-        if (tokens.isEmpty() && files.isEmpty()) {
+        if (tokens.isEmpty() && files.isEmpty() && catalog == null) {
             throw ErrorCode.INVALID.error("Invalid commit: it has no parts and no files");
         }
         if (tokens.stream().anyMatch(token -> !token.tableId().equals(table.id()))) {
@@ -70,11 +75,19 @@ final class CommitLoader {
     }
 
     Ledger.Claim claim() {
-        return new Ledger.Claim(
-                commit.requestId(),
-                Stream.concat(tokens.stream().map(PartToken::name), Stream.of(upload))
-                        .toList(),
-                files);
+        return claim(true);
+    }
+
+    private Ledger.Claim claim(boolean usedUpload) {
+        List<UploadName> uploads =
+                new ArrayList<>(tokens.stream().map(PartToken::name).toList());
+        if (usedUpload) {
+            uploads.add(upload);
+        }
+        if (catalog != null && catalog.deleted() != null) {
+            uploads.add(catalog.deleted().upload());
+        }
+        return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
     Committed load() {
@@ -84,7 +97,8 @@ final class CommitLoader {
         PartLoader loader = new PartLoader(node.store(), scheduler, node.parquet());
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
-        List<ParquetSource> sources = scheduler.map(files, PARALLEL_READS, this::inspect);
+        List<ParquetSource> sources =
+                catalog == null ? scheduler.map(files, PARALLEL_READS, this::inspect) : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
         if (needsKeys && sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
             throw ErrorCode.TOO_LARGE.error(
@@ -105,11 +119,15 @@ final class CommitLoader {
             parts = scheduler.map(parts, PARALLEL_READS, part -> withEntries(part, closing));
         }
         boolean usedUpload = !closing.isEmpty() || (needsKeys && !sources.isEmpty());
-        Ledger.Claim claim = usedUpload
-                ? claim()
-                : new Ledger.Claim(
-                        commit.requestId(), tokens.stream().map(PartToken::name).toList(), files);
-        return new Committed(claim, parts, firstImport, commit.handOver());
+        return new Committed(
+                claim(usedUpload),
+                parts,
+                firstImport,
+                commit.handOver(),
+                catalog == null || catalog.deleted() == null
+                        ? Map.of()
+                        : catalog.deleted().vectors(),
+                catalog == null ? SnapshotTerms.NONE : catalog.terms());
     }
 
     private ParquetSource inspect(String file) {

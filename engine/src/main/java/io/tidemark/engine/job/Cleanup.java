@@ -58,7 +58,10 @@ final class Cleanup {
         TableState state = term.confirmedState();
         Garbage garbage = new Garbage(state);
         List<String> trash = List.copyOf(state.files().trash());
-        Stream<String> listed = Stream.of(state.paths().uploads(), state.paths().work())
+        Stream<String> listed = Stream.of(
+                        state.paths().uploads(),
+                        state.paths().work(),
+                        state.paths().iceberg())
                 .flatMap(folder -> term.node().store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location);
         List<String> doomed =

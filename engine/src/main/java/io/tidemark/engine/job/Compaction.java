@@ -87,6 +87,9 @@ final class Compaction {
     }
 
     private boolean wasteful(DataFile file, Effort effort) {
+        if (effort == Effort.PURGE && file.source().binding().quirk() != null) {
+            return true;
+        }
         VectorRef vector = file.vector();
         return vector != null
                 && (vector.deadRows() * 4L >= file.rows()

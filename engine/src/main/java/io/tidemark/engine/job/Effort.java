@@ -8,7 +8,7 @@ public enum Effort {
     BACKGROUND,
     /** Somebody waits for it: also what is cheap. */
     REQUESTED,
-    /** Everything that holds a dead row or entry. */
+    /** Everything that holds a dead row or entry, and files that Iceberg readers would misread. */
     PURGE;
 
     Duration patience() {

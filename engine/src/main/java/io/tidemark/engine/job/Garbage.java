@@ -47,6 +47,13 @@ public final class Garbage {
         if (named.contains(location)) {
             return false;
         }
+        if (location.startsWith(paths.iceberg())) {
+            // Snapshots never go back in time, so no later one uses an earlier hour's folder.
+            return !state.snapshots().isEmpty()
+                    && location.compareTo(paths.iceberg(
+                                    state.snapshots().firstEntry().getValue().timeMillis()))
+                            < 0;
+        }
         OptionalLong pin = paths.pinOf(location);
         if (pin.isPresent()) {
             return pin.getAsLong() <= state.instant() && !state.pinned(pin.getAsLong());

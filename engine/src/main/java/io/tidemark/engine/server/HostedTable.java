@@ -17,8 +17,6 @@ import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -130,14 +128,12 @@ final class HostedTable implements TableSource {
         succession.resign();
         Head head = timeline.known();
         ObjectStore store = host.node().store();
-        FileSet files = head.state().files();
+
         store.delete(Stream.of(
                         store.list(head.state().paths().root(), Integer.MAX_VALUE).stream()
                                 .map(ObjectInfo::location),
-                        files.byId().values().stream()
-                                .filter(DataFile::handedOver)
-                                .map(file -> file.source().location()),
-                        files.trash().stream())
+                        store.list(head.state().paths().incoming(), Integer.MAX_VALUE).stream()
+                                .map(ObjectInfo::location))
                 .flatMap(locations -> locations)
                 .toList());
         timeline.log()

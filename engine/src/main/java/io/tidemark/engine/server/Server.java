@@ -1,11 +1,11 @@
 package io.tidemark.engine.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
@@ -56,36 +56,50 @@ public final class Server implements AutoCloseable {
     }
 
     public TableState createTable(TableDefinition definition) {
-        String name = definition.name();
-        Optional<Catalog.Entry> previous = catalog.latest(name);
-        if (previous.isPresent()) {
-            HostedTable old = hosted(previous.get().tableId());
-            if (!old.timeline().fresh().state().header().dropped()) {
-                throw exists(name);
-            }
-            // The catalog will no longer lead anybody to it.
-            old.purge();
+        String id = host.node().scheduler().uniqueName();
+        return createTable(
+                new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false), List.of());
+    }
+
+    /** The table gets its name only after the commands have run, so nobody sees it half made. */
+    public TableState createTable(TableHeader header, List<Command> first) {
+        String name = header.name();
+        int generation = nextGeneration(name);
+        TableLog log = new TableLog(host.node().store(), header.id());
+        // An Iceberg client brings the id that it was given, and may bring it twice.
+        if (log.started()) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
-        Scheduler scheduler = host.node().scheduler();
-        String id = scheduler.uniqueName();
-        new TableLog(host.node().store(), id)
-                .create(
-                        new TableHeader(id, name, definition.schema(), definition.retention(), false),
-                        scheduler.nowMillis());
-        if (!catalog.claim(new Catalog.Entry(
-                name, previous.map(entry -> entry.generation() + 1).orElse(0), id))) {
+        log.create(header, host.node().scheduler().nowMillis());
+        HostedTable table = hosted(header.id());
+        try {
+            first.forEach(table::execute);
+        } catch (TidemarkException e) {
+            host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.execute(new DropTable()));
+            throw e;
+        }
+        if (!catalog.claim(new Catalog.Entry(name, generation, header.id()))) {
+            table.execute(new DropTable());
             throw exists(name);
         }
-        return hosted(id).fresh();
+        return table.fresh();
+    }
+
+    public void checkNameFree(String name) {
+        if (findTable(name).isPresent()) {
+            throw exists(name);
+        }
     }
 
     public List<String> tableNames() {
-        return catalog.names().stream().filter(name -> latest(name).isPresent()).toList();
+        return catalog.names().stream()
+                .filter(name -> findTable(name).isPresent())
+                .toList();
     }
 
     /** Sees every commit that was acknowledged before this call. */
     public TableState table(String name) {
-        return latest(name).orElseThrow(() -> noSuchTable(name));
+        return findTable(name).orElseThrow(() -> noSuchTable(name));
     }
 
     /** The tables as this server last saw them, with no request to the store. */
@@ -156,7 +170,7 @@ public final class Server implements AutoCloseable {
         return ErrorCode.EXISTS.error("Table '" + name + "' already exists");
     }
 
-    private Optional<TableState> latest(String name) {
+    public Optional<TableState> findTable(String name) {
         // The second look follows the catalog, if the first showed that the name's table was dropped.
         return Stream.generate(() -> find(name))
                 .limit(2)
@@ -164,6 +178,20 @@ public final class Server implements AutoCloseable {
                 .map(table -> table.orElseThrow().timeline().fresh().state())
                 .filter(state -> !state.header().dropped())
                 .findFirst();
+    }
+
+    private int nextGeneration(String name) {
+        Optional<Catalog.Entry> previous = catalog.latest(name);
+        if (previous.isEmpty()) {
+            return 0;
+        }
+        HostedTable old = hosted(previous.get().tableId());
+        if (!old.timeline().fresh().state().header().dropped()) {
+            throw exists(name);
+        }
+        // The catalog will no longer lead anybody to it.
+        old.purge();
+        return previous.get().generation() + 1;
     }
 
     private HostedTable open(String name) {

@@ -47,7 +47,7 @@ public final class ParquetFiles {
                         "the table has no column '" + String.join("', '", extra)
                                 + "'. Add it to the table, or write the file without it.");
             }
-            return file.source();
+            return withQuirk(file, schema);
         });
     }
 
@@ -56,7 +56,7 @@ public final class ParquetFiles {
         return asInput(location, () -> {
             Inspected file = inspectForeign(location, binding);
             checkFit(file, schema);
-            return file.source();
+            return withQuirk(file, schema);
         });
     }
 
@@ -73,11 +73,6 @@ public final class ParquetFiles {
                 .toList();
     }
 
-    /** Whether every top-level field has an id. */
-    public boolean hasFieldIds(String location) {
-        return fieldsOf(location).stream().allMatch(field -> field.id() != null);
-    }
-
     public ParquetReader open(ParquetSource source) {
         StoredFile file = new StoredFile(store, source.location(), source.etag());
         Footer footer = cache.get(
@@ -88,7 +83,7 @@ public final class ParquetFiles {
                 new OpenFile(file, source.footerChecksum(), footer, scheduler, cache), source.binding());
     }
 
-    private List<FileField> fieldsOf(String location) {
+    public List<FileField> fieldsOf(String location) {
         return asInput(
                 location,
                 () -> inspectForeign(location, Binding.BY_NAME)
@@ -118,6 +113,21 @@ public final class ParquetFiles {
         ParquetSource source = new ParquetSource(
                 file.location(), size, file.etag(), trailer.bytes().length, trailer.checksum(), footer.rows(), binding);
         return new Inspected(source, footer, metadata);
+    }
+
+    private static ParquetSource withQuirk(Inspected file, Schema schema) {
+        ParquetSource source = file.source();
+        Binding binding = source.binding();
+        return Quirks.find(file.footer().schema().fields(), schema.columns(), binding.byFieldId())
+                .map(quirk -> new ParquetSource(
+                        source.location(),
+                        source.size(),
+                        source.etag(),
+                        source.footerLength(),
+                        source.footerChecksum(),
+                        source.rows(),
+                        new Binding(binding.byFieldId(), binding.constants(), quirk)))
+                .orElse(source);
     }
 
     private static Projection checkFit(Inspected file, Schema schema) {

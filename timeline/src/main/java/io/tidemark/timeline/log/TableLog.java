@@ -57,6 +57,11 @@ public final class TableLog {
         return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis));
     }
 
+    /** Whether any table has or had this id. */
+    public boolean started() {
+        return exists(1) || latestCheckpointSlot() > 0;
+    }
+
     public void writeCheckpoint(Head head) {
         store.putIfAbsent(checkpoint(head.slot()), CHECKPOINT.encode(head));
     }
