@@ -1,0 +1,135 @@
+package io.tidemark.iceberg.metadata;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * The content of one manifest: data files or delete files, of one partition spec.
+ *
+ * @param added whether the snapshot added these files, which incremental readers go by
+ */
+public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<Entry> entries) {
+    public static final int FORMAT_VERSION = 2;
+
+    // Iceberg's own writer of manifest lists is not public.
+    private static final org.apache.iceberg.Schema LIST_SCHEMA = new org.apache.iceberg.Schema(Stream.concat(
+                    Stream.of(
+                                    ManifestFile.PATH,
+                                    ManifestFile.LENGTH,
+                                    ManifestFile.SPEC_ID,
+                                    ManifestFile.MANIFEST_CONTENT,
+                                    ManifestFile.SEQUENCE_NUMBER,
+                                    ManifestFile.MIN_SEQUENCE_NUMBER,
+                                    ManifestFile.SNAPSHOT_ID,
+                                    ManifestFile.ADDED_FILES_COUNT,
+                                    ManifestFile.EXISTING_FILES_COUNT,
+                                    ManifestFile.DELETED_FILES_COUNT,
+                                    ManifestFile.ADDED_ROWS_COUNT,
+                                    ManifestFile.EXISTING_ROWS_COUNT,
+                                    ManifestFile.DELETED_ROWS_COUNT)
+                            .map(NestedField::asRequired),
+                    Stream.of(ManifestFile.PARTITION_SUMMARIES, ManifestFile.KEY_METADATA))
+            .toList());
+
+    /** A position delete applies at its data file's own sequence number, so both take the instant that added that. */
+    public record Entry(ContentFile<?> file, long sequenceNumber) {}
+
+    /** A stored manifest, as a manifest list names it. */
+    public record Stored(String path, long length, Manifest manifest) {}
+
+    /** One manifest for each spec and kind of file among the entries. */
+    public static List<Manifest> of(List<Entry> entries, IcebergView view, long snapshotId, boolean added) {
+        Map<List<Object>, List<Entry>> groups = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            groups.computeIfAbsent(List.of(entry.file.specId(), entry.file.content()), _ -> new ArrayList<>())
+                    .add(entry);
+        }
+        return groups.values().stream()
+                .map(group -> new Manifest(view.spec(group.getFirst().file.specId()), snapshotId, added, group))
+                .toList();
+    }
+
+    public byte[] encode() {
+        InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
+        if (holdsDeletes()) {
+            writeEntries(ManifestFiles.writeDeleteManifest(FORMAT_VERSION, spec, out, snapshotId), DeleteFile.class);
+        } else {
+            writeEntries(ManifestFiles.write(FORMAT_VERSION, spec, out, snapshotId), org.apache.iceberg.DataFile.class);
+        }
+        return out.toByteArray();
+    }
+
+    public static byte[] encodeList(List<Stored> manifests) {
+        InMemoryOutputFile out = new InMemoryOutputFile("list.avro");
+        try (FileAppender<StructLike> list = InternalData.write(FileFormat.AVRO, out)
+                .schema(LIST_SCHEMA)
+                .named("manifest_file")
+                .meta("format-version", String.valueOf(FORMAT_VERSION))
+                .build()) {
+            manifests.forEach(stored -> list.add(stored.manifest.listRow(stored.path, stored.length)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    private boolean holdsDeletes() {
+        return entries.getFirst().file instanceof DeleteFile;
+    }
+
+    private <F extends ContentFile<F>> void writeEntries(ManifestWriter<F> manifest, Class<F> kind) {
+        try (manifest) {
+            for (Entry entry : entries) {
+                if (added) {
+                    manifest.add(kind.cast(entry.file), entry.sequenceNumber);
+                } else {
+                    manifest.existing(kind.cast(entry.file), snapshotId, entry.sequenceNumber, entry.sequenceNumber);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private StructLike listRow(String path, long length) {
+        var sequenceNumbers = entries.stream().mapToLong(Entry::sequenceNumber).summaryStatistics();
+        long rows =
+                entries.stream().mapToLong(entry -> entry.file.recordCount()).sum();
+        GenericRecord row = GenericRecord.create(LIST_SCHEMA);
+        row.setField(ManifestFile.PATH.name(), path);
+        row.setField(ManifestFile.LENGTH.name(), length);
+        row.setField(ManifestFile.SPEC_ID.name(), spec.specId());
+        row.setField(
+                ManifestFile.MANIFEST_CONTENT.name(),
+                (holdsDeletes() ? ManifestContent.DELETES : ManifestContent.DATA).id());
+        row.setField(ManifestFile.SEQUENCE_NUMBER.name(), sequenceNumbers.getMax());
+        row.setField(ManifestFile.MIN_SEQUENCE_NUMBER.name(), sequenceNumbers.getMin());
+        row.setField(ManifestFile.SNAPSHOT_ID.name(), snapshotId);
+        row.setField(ManifestFile.ADDED_FILES_COUNT.name(), added ? entries.size() : 0);
+        row.setField(ManifestFile.EXISTING_FILES_COUNT.name(), added ? 0 : entries.size());
+        row.setField(ManifestFile.DELETED_FILES_COUNT.name(), 0);
+        row.setField(ManifestFile.ADDED_ROWS_COUNT.name(), added ? rows : 0L);
+        row.setField(ManifestFile.EXISTING_ROWS_COUNT.name(), added ? 0L : rows);
+        row.setField(ManifestFile.DELETED_ROWS_COUNT.name(), 0L);
+        return row;
+    }
+}

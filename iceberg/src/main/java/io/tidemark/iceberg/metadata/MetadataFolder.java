@@ -1,0 +1,96 @@
+package io.tidemark.iceberg.metadata;
+
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.iceberg.DeleteFile;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Writes Iceberg's files into one folder. Each is named after what it holds, so it is written once, whichever server
+ * or snapshot needs it first.
+ */
+public final class MetadataFolder {
+    private record SizeOf(String location) {}
+
+    private final ObjectStore store;
+    private final ReadCache cache;
+    private final String folder;
+    private final IcebergView view;
+
+    public MetadataFolder(ObjectStore store, ReadCache cache, String folder, IcebergView view) {
+        this.store = store;
+        this.cache = cache;
+        this.folder = folder;
+        this.view = view;
+    }
+
+    /** A file's dead rows only ever grow, so their count tells one set of them from another. */
+    public DeleteFile deletes(org.apache.iceberg.DataFile data, long fileId, RoaringBitmap dead) {
+        String name = "deletes-" + fileId + "-" + dead.getCardinality() + ".parquet";
+        long size = ensure(name, () -> PositionDeletes.encode(data.location(), dead));
+        return view.deleteFile(data, path(name), size, dead.getCardinality());
+    }
+
+    public Manifest.Stored manifest(Manifest manifest) {
+        StringBuilder content =
+                new StringBuilder().append(manifest.snapshotId()).append(manifest.added());
+        manifest.entries()
+                .forEach(entry -> content.append('\n').append(entry.file().location()));
+        String name = "manifest-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
+        return new Manifest.Stored(path(name), ensure(name, manifest::encode), manifest);
+    }
+
+    /** Returns the list's path. The manifests are asked for only if the list does not exist yet. */
+    public String manifestList(String name, Supplier<List<Manifest.Stored>> manifests) {
+        ensure(name, () -> Manifest.encodeList(manifests.get()));
+        return path(name);
+    }
+
+    /** Returns the document's path. */
+    public String metadata(byte[] json) {
+        String name = metadataName(json);
+        ensure(name, () -> json);
+        return path(name);
+    }
+
+    public static String metadataName(byte[] json) {
+        return digest(json) + ".metadata.json";
+    }
+
+    public String path(String name) {
+        return IcebergPaths.of(store, folder + name);
+    }
+
+    private long ensure(String name, Supplier<byte[]> content) {
+        String location = folder + name;
+        return cache.<Long>get(
+                new SizeOf(location),
+                () -> store.stat(location).map(ObjectInfo::size).orElseGet(() -> write(location, content.get())),
+                _ -> location.length());
+    }
+
+    private long write(String location, byte[] bytes) {
+        // Another server's copy has the same content, but not always the same bytes.
+        return store.putIfAbsent(location, bytes)
+                ? bytes.length
+                : store.stat(location)
+                        .orElseThrow(() -> new MissingObjectException(location))
+                        .size();
+    }
+
+    private static String digest(byte[] content) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content), 0, 16);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("Every JVM has SHA-256", e);
+        }
+    }
+}

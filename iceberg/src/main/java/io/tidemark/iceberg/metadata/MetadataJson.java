@@ -1,0 +1,101 @@
+package io.tidemark.iceberg.metadata;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a table's metadata document. Iceberg's builder can only derive one from an earlier one, with sequence numbers
+ * and times of its own, so this writes the JSON of the specification.
+ */
+public final class MetadataJson {
+    private static final int LAST_PARTITION_ID_WHEN_NONE = 999;
+
+    /** One snapshot. Its sequence number is its instant. */
+    public record Listed(
+            long id,
+            @Nullable Long parentId,
+            long instant,
+            long timeMillis,
+            Map<String, String> summary,
+            String manifestList) {}
+
+    private MetadataJson() {}
+
+    /** The snapshots are consecutive, and the last is the current one. */
+    public static ObjectNode of(
+            String uuid,
+            String location,
+            IcebergView view,
+            Map<String, String> properties,
+            long updatedMillis,
+            List<Listed> snapshots) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        json.put("format-version", Manifest.FORMAT_VERSION)
+                .put("table-uuid", uuid)
+                .put("location", location);
+        json.put("last-updated-ms", updatedMillis);
+        putSchemaAndSpecs(json, view);
+        ObjectNode propertiesJson = json.putObject("properties");
+        new TreeMap<>(properties).forEach(propertiesJson::put);
+        propertiesJson.put(
+                TableProperties.DEFAULT_NAME_MAPPING,
+                NameMappingParser.toJson(MappingUtil.create(view.icebergSchema())));
+        putSnapshots(json, snapshots, view.icebergSchema().schemaId());
+        return json;
+    }
+
+    private static void putSchemaAndSpecs(ObjectNode json, IcebergView view) {
+        json.put("last-column-id", view.schema().lastColumnId());
+        json.put("current-schema-id", view.icebergSchema().schemaId());
+        json.putArray("schemas").add(Json.parse(SchemaParser.toJson(view.icebergSchema())));
+        json.put("default-spec-id", 0);
+        ArrayNode specs = json.putArray("partition-specs");
+        view.specs().forEach(spec -> specs.add(Json.parse(PartitionSpecParser.toJson(spec))));
+        json.put(
+                "last-partition-id",
+                view.specs().stream()
+                        .flatMap(spec -> spec.fields().stream())
+                        .mapToInt(PartitionField::fieldId)
+                        .max()
+                        .orElse(LAST_PARTITION_ID_WHEN_NONE));
+        json.put("default-sort-order-id", 0);
+        json.putArray("sort-orders").add(Json.parse(SortOrderParser.toJson(SortOrder.unsorted())));
+    }
+
+    private static void putSnapshots(ObjectNode json, List<Listed> snapshots, int schemaId) {
+        json.put("last-sequence-number", snapshots.isEmpty() ? 0 : snapshots.getLast().instant);
+        ObjectNode refs = json.putObject("refs");
+        if (!snapshots.isEmpty()) {
+            json.put("current-snapshot-id", snapshots.getLast().id);
+            refs.putObject("main").put("type", "branch").put("snapshot-id", snapshots.getLast().id);
+        }
+        ArrayNode list = json.putArray("snapshots");
+        ArrayNode log = json.putArray("snapshot-log");
+        for (Listed snapshot : snapshots) {
+            ObjectNode entry = list.addObject()
+                    .put("snapshot-id", snapshot.id)
+                    .put("sequence-number", snapshot.instant)
+                    .put("timestamp-ms", snapshot.timeMillis)
+                    .put("manifest-list", snapshot.manifestList)
+                    .put("schema-id", schemaId);
+            if (snapshot.parentId != null) {
+                entry.put("parent-snapshot-id", snapshot.parentId);
+            }
+            new TreeMap<>(snapshot.summary).forEach(entry.putObject("summary")::put);
+            log.addObject().put("snapshot-id", snapshot.id).put("timestamp-ms", snapshot.timeMillis);
+        }
+    }
+}

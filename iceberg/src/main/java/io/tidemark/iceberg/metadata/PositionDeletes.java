@@ -1,0 +1,60 @@
+package io.tidemark.iceberg.metadata;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Iceberg's position delete files, and the deletion vectors of its third format version. */
+public final class PositionDeletes {
+    private static final List<Column> COLUMNS = IcebergSchemas.columnsOf(
+            new org.apache.iceberg.Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS));
+
+    private PositionDeletes() {}
+
+    public static byte[] encode(String dataPath, RoaringBitmap positions) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(COLUMNS, bytes);
+        positions.forEach((int position) -> writer.write(new Object[] {dataPath, (long) position}));
+        writer.finish(dataPath);
+        return bytes.toByteArray();
+    }
+
+    /** The deleted positions by data file path. */
+    public static Map<String, RoaringBitmap> read(DeleteFile file, StoreFileIO io, ParquetFiles parquet) {
+        if (file.content() != FileContent.POSITION_DELETES) {
+            throw unreadable(file, "it holds equality deletes. Apply them first, as with Spark's rewrite_data_files");
+        }
+        Map<String, RoaringBitmap> deleted = new HashMap<>();
+        BiConsumer<String, Long> add = (path, position) ->
+                deleted.computeIfAbsent(path, _ -> new RoaringBitmap()).add(Math.toIntExact(position));
+        switch (file.format()) {
+            case PUFFIN ->
+                PositionDeleteIndex.deserialize(
+                                io.read(file.location(), file.contentOffset(), file.contentSizeInBytes()), file)
+                        .forEach(position -> add.accept(file.referencedDataFile(), position));
+            case PARQUET ->
+                parquet.open(parquet.inspectOwn(io.locate(file.location()), file.fileSizeInBytes()))
+                        .rows(COLUMNS)
+                        .forEachRemaining(row -> add.accept((String) row[0], (Long) row[1]));
+            default -> throw unreadable(file, "only Parquet delete files are supported");
+        }
+        return deleted;
+    }
+
+    private static TidemarkException unreadable(ContentFile<?> file, String reason) {
+        return ErrorCode.INVALID.error("Cannot read " + file.location() + ": " + reason);
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.iceberg.metadata;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.TableHeader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.TableProperties;
+
+/** The table properties that mean something to the catalog. Any others are only kept. */
+public final class ServedProperties {
+    /** At creation: the key's columns, for clients that cannot set identifier fields. */
+    public static final String KEY = "tidemark.key";
+
+    /** At creation: how long an instant stays readable. */
+    public static final String RETAIN_SECONDS = "tidemark.retain-seconds";
+
+    /** False makes an append fail when another commit came after the snapshot that it began from. */
+    public static final String REBASE_APPENDS = "tidemark.rebase-appends";
+
+    private static final Map<String, String> FIXED = Map.of(
+            // Stops clients from deleting files that they think are expired or orphaned.
+            TableProperties.GC_ENABLED, "false",
+            // The server keeps no manifest of a client's, so merging them would be wasted.
+            TableProperties.MANIFEST_MERGE_ENABLED, "false",
+            TableProperties.DEFAULT_FILE_FORMAT, "parquet");
+
+    private static final Set<String> PLACES =
+            Set.of(TableProperties.WRITE_METADATA_LOCATION, TableProperties.WRITE_LOCATION_PROVIDER_IMPL);
+    private static final int MAX_CHARACTERS = 16_384;
+
+    private ServedProperties() {}
+
+    public static Map<String, String> of(TableHeader header) {
+        Map<String, String> properties = new HashMap<>(header.properties());
+        properties.keySet().removeIf(name -> name.startsWith(IcebergSchemas.COMMENT_PREFIX));
+        properties.putAll(fixed(header));
+        return properties;
+    }
+
+    /** Returns those that are to be stored, and refuses any that the table would not honour. */
+    public static Map<String, String> storable(TableHeader header, Map<String, String> requested) {
+        Map<String, String> fixed = fixed(header);
+        Map<String, String> stored = new TreeMap<>();
+        requested.forEach((name, value) -> {
+            if (fixed.containsKey(name) ? !fixed.get(name).equalsIgnoreCase(value) : !settable(name, value)) {
+                throw ErrorCode.INVALID.error("Cannot set the table property " + name + " to '" + value + "'"
+                        + (fixed.containsKey(name)
+                                ? ": it is fixed at '" + fixed.get(name) + "'"
+                                : ": it is not supported"));
+            }
+            // The mapping follows the schema, and clients send theirs along when they add a column.
+            if (!fixed.containsKey(name) && !name.equals(TableProperties.DEFAULT_NAME_MAPPING)) {
+                stored.put(name, value);
+            }
+        });
+        return stored;
+    }
+
+    public static void checkRemovable(TableHeader header, String name) {
+        if (fixed(header).containsKey(name) || name.equals(IcebergView.PATH_COLUMNS)) {
+            throw ErrorCode.INVALID.error("Cannot remove the table property " + name + ": it is fixed");
+        }
+    }
+
+    /** A table's id is 128 bits as hex. */
+    public static String uuidOf(String tableId) {
+        return tableId.replaceFirst("(.{8})(.{4})(.{4})(.{4})(.{12})", "$1-$2-$3-$4-$5");
+    }
+
+    private static boolean settable(String name, String value) {
+        if (name.startsWith("tidemark.")) {
+            return name.equals(REBASE_APPENDS) && List.of("true", "false").contains(value);
+        }
+        return !PLACES.contains(name)
+                && !name.startsWith("encryption.")
+                && !name.equals(TableProperties.FORMAT_VERSION)
+                && (name.equals(TableProperties.DEFAULT_NAME_MAPPING)
+                        || name.length() + value.length() <= MAX_CHARACTERS);
+    }
+
+    private static Map<String, String> fixed(TableHeader header) {
+        Map<String, String> fixed = new HashMap<>(FIXED);
+        fixed.put(RETAIN_SECONDS, String.valueOf(header.retention().instantSeconds()));
+        if (header.schema().keyed()) {
+            fixed.put(
+                    KEY, header.schema().keyColumns().stream().map(Column::name).collect(Collectors.joining(",")));
+        }
+        return fixed;
+    }
+}

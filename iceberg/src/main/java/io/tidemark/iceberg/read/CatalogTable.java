@@ -1,0 +1,60 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.server.Server;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A table as an Iceberg client asked for it: {@code name} for the latest snapshot, or {@code name@instant}.
+ *
+ * @param snapshots the retained ones, up to the one that is current for this client
+ */
+public record CatalogTable(
+        TableState state, TableReader reader, IcebergView iceberg, NavigableMap<Long, Snapshot> snapshots) {
+    private static final Pattern AT_INSTANT = Pattern.compile("(.+)@([0-9]{1,18})");
+
+    public static CatalogTable open(Server server, String name) {
+        Matcher pinned = AT_INSTANT.matcher(name);
+        TableState state = server.table(pinned.matches() ? pinned.group(1) : name);
+        long at = pinned.matches() ? Long.parseLong(pinned.group(2)) : state.instant();
+        state.checkReadable(at);
+        return new CatalogTable(
+                state,
+                server.reader(state.name()),
+                new IcebergView(state.schema(), state.header().properties()),
+                state.snapshots().headMap(at, true));
+    }
+
+    public Optional<Snapshot> current() {
+        return Optional.ofNullable(snapshots.lastEntry()).map(Map.Entry::getValue);
+    }
+
+    /** Finds a snapshot by its id, or the one that stands for an instant. Empty before the first. */
+    public Optional<Snapshot> find(long id) {
+        if (id > state.instant()) {
+            return Optional.of(state.snapshots().descendingMap().values().stream()
+                    .filter(snapshot -> snapshot.id() == id)
+                    .findFirst()
+                    .orElseThrow(() -> ErrorCode.EXPIRED.error("Cannot find snapshot " + id + " of table '"
+                            + state.name() + "': it has expired or never existed")));
+        }
+        if (!state.snapshots().containsKey(id)) {
+            state.checkReadable(id);
+        }
+        return Optional.ofNullable(state.snapshots().floorEntry(id)).map(Map.Entry::getValue);
+    }
+
+    /** The last instant with the snapshot's content, and so the last of them to expire. */
+    long lastInstantOf(Snapshot snapshot) {
+        Long next = state.snapshots().higherKey(snapshot.instant());
+        return next == null ? state.instant() : next - 1;
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.IcebergView;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.BoundReference;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition on one flat column that an index can answer. It matches every row that the client's own evaluation
+ * would, and where engines disagree it matches more.
+ */
+sealed interface ColumnFilter {
+    Column column();
+
+    record OneOf(Column column, List<Object> values) implements ColumnFilter {}
+
+    record Prefix(Column column, String start) implements ColumnFilter {}
+
+    record From(Column column, Object value, boolean inclusive) implements ColumnFilter {}
+
+    record To(Column column, Object value, boolean inclusive) implements ColumnFilter {}
+
+    record IsNull(Column column) implements ColumnFilter {}
+
+    /** Empty for a predicate that no index can be trusted with. */
+    static Optional<ColumnFilter> of(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
+        if (!(bind(unbound, view, caseSensitive) instanceof BoundPredicate<?> predicate)
+                || !(predicate.term() instanceof BoundReference<?> reference)) {
+            return Optional.empty();
+        }
+        return view.schema().columns().stream()
+                .filter(column -> column.id() == reference.fieldId() && unambiguous(column, unbound))
+                .findFirst()
+                .flatMap(column -> Optional.ofNullable(of(column, predicate)));
+    }
+
+    private static Expression bind(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
+        try {
+            return unbound.bind(view.icebergSchema().asStruct(), caseSensitive);
+        } catch (RuntimeException e) {
+            // Such as a filter on _file. The client applies the whole filter itself, or reports its fault.
+            return unbound;
+        }
+    }
+
+    /** Clients disagree on how to write bytes in JSON, and a decimal that came as a double may have lost digits. */
+    private static boolean unambiguous(Column column, UnboundPredicate<?> unbound) {
+        return unbound.literals() == null
+                || (column.type() != Type.Primitive.BINARY
+                        && (IcebergSchemas.floating(column)
+                                || unbound.literals().stream()
+                                        .noneMatch(literal -> literal.value() instanceof Double)));
+    }
+
+    /** Engines differ in how they round a value that the column cannot hold. */
+    private static boolean fits(Column column, Object value) {
+        try {
+            new KeyEncoder(List.of(column)).encode(new Object[] {value});
+            return true;
+        } catch (TidemarkException e) {
+            return false;
+        }
+    }
+
+    private static @Nullable ColumnFilter of(Column column, BoundPredicate<?> predicate) {
+        if (column.type().nested()) {
+            return null;
+        }
+        if (predicate.isUnaryPredicate()) {
+            return predicate.op() == Expression.Operation.IS_NULL ? new IsNull(column) : null;
+        }
+        if (predicate.isSetPredicate()) {
+            List<Object> values = predicate.asSetPredicate().literalSet().stream()
+                    .map(value -> IcebergSchemas.fromInternal(column.type(), value))
+                    .toList();
+            boolean usable =
+                    predicate.op() == Expression.Operation.IN && values.stream().allMatch(value -> fits(column, value));
+            return usable ? new OneOf(column, values) : null;
+        }
+        Object value = IcebergSchemas.fromInternal(
+                column.type(), predicate.asLiteralPredicate().literal().value());
+        if (!fits(column, value)) {
+            return null;
+        }
+        // Java orders UUIDs as signed numbers and -0 before 0. Indexes and other engines do neither.
+        boolean ordered = column.type() != Type.Primitive.UUID;
+        boolean floating = IcebergSchemas.floating(column);
+        return switch (predicate.op()) {
+            case EQ -> new OneOf(column, List.of(value));
+            case STARTS_WITH -> value instanceof String start ? new Prefix(column, start) : null;
+            case GT -> ordered ? new From(column, value, floating) : null;
+            case GT_EQ -> ordered ? new From(column, value, true) : null;
+            case LT -> ordered ? new To(column, value, floating) : null;
+            case LT_EQ -> ordered ? new To(column, value, true) : null;
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.engine.read.Condition;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lookup in one index that finds every row matching some conditions.
+ *
+ * @param answered the conditions that went into the lookup
+ */
+record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
+    private static final int MAX_KEYS = 100_000;
+
+    /** Uses equalities on the index's first columns, then the other conditions on the next one. */
+    static Optional<IndexProbe> of(IndexSpec index, List<ColumnFilter> conditions) {
+        KeyEncoder encoder = new KeyEncoder(index.columns());
+        Set<ColumnFilter> answered = new HashSet<>();
+        List<Object[]> leads = List.<Object[]>of(new Object[0]);
+        for (Column column : index.columns()) {
+            List<ColumnFilter> own = conditions.stream()
+                    .filter(condition -> condition.column().id() == column.id())
+                    .toList();
+            Optional<ColumnFilter.OneOf> equality = own.stream()
+                    .flatMap(condition ->
+                            condition instanceof ColumnFilter.OneOf oneOf ? Stream.of(oneOf) : Stream.empty())
+                    .findFirst();
+            if (equality.isEmpty()
+                    || (long) leads.size() * equality.get().values().size() > MAX_KEYS) {
+                List<ColumnFilter> bounds = own.stream()
+                        .filter(condition -> !(condition instanceof ColumnFilter.OneOf))
+                        .toList();
+                answered.addAll(bounds);
+                return index.layout() == Layout.HASH || answered.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(
+                                new IndexProbe(new Condition.Encoded(within(encoder, index, leads, bounds)), answered));
+            }
+            answered.add(equality.get());
+            leads = leads.stream()
+                    .flatMap(lead -> equality.get().values().stream().map(value -> append(lead, value)))
+                    .toList();
+        }
+        return Optional.of(new IndexProbe(new Condition.In(leads), answered));
+    }
+
+    private static List<KeyRange> within(
+            KeyEncoder encoder, IndexSpec index, List<Object[]> leads, List<ColumnFilter> bounds) {
+        List<KeyRange> ranges = new ArrayList<>();
+        for (Object[] lead : leads) {
+            KeyRange range = lead.length == 0 ? new KeyRange(new byte[0], null) : startingWith(encoder, index, lead);
+            for (ColumnFilter bound : bounds) {
+                range = intersect(range, rangeOf(encoder, index, lead, bound));
+            }
+            if (range.to() == null || Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+                ranges.add(range);
+            }
+        }
+        return ranges;
+    }
+
+    private static KeyRange rangeOf(KeyEncoder encoder, IndexSpec index, Object[] lead, ColumnFilter bound) {
+        KeyRange everything = new KeyRange(new byte[0], null);
+        return switch (bound) {
+            case ColumnFilter.Prefix prefix -> encoder.prefix(append(lead, prefix.start()));
+            case ColumnFilter.From from -> {
+                Object[] values = append(lead, from.value());
+                byte[] after = from.inclusive() ? null : after(encoder, index, values);
+                yield after == null ? encoder.range(values, null) : new KeyRange(after, null);
+            }
+            case ColumnFilter.To to -> {
+                Object[] values = append(lead, to.value());
+                byte[] end = to.inclusive()
+                        ? after(encoder, index, values)
+                        : encoder.range(values, null).from();
+                yield new KeyRange(encoder.range(null, null).from(), end);
+            }
+            case ColumnFilter.IsNull _ -> lead.length == 0 ? encoder.isNull() : everything;
+            case ColumnFilter.OneOf _ -> everything;
+        };
+    }
+
+    private static KeyRange startingWith(KeyEncoder encoder, IndexSpec index, Object[] values) {
+        return new KeyRange(encoder.range(values, null).from(), after(encoder, index, values));
+    }
+
+    /** The first key after all those whose first columns equal the values. */
+    private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, Object[] values) {
+        byte[] lowest = encoder.range(values, null).from();
+        if (values.length == index.columns().size()) {
+            return KeyRange.exactly(lowest).to();
+        }
+        // Every further column starts with a tag below 0xFF, so this follows all longer keys.
+        byte[] end = Arrays.copyOf(lowest, lowest.length + 1);
+        end[lowest.length] = (byte) 0xFF;
+        return end;
+    }
+
+    private static KeyRange intersect(KeyRange a, KeyRange b) {
+        byte[] from = Arrays.compareUnsigned(a.from(), b.from()) >= 0 ? a.from() : b.from();
+        byte[] to = a.to() == null || (b.to() != null && Arrays.compareUnsigned(b.to(), a.to()) < 0) ? b.to() : a.to();
+        return new KeyRange(from, to);
+    }
+
+    private static Object[] append(Object[] values, Object value) {
+        Object[] longer = Arrays.copyOf(values, values.length + 1);
+        longer[values.length] = value;
+        return longer;
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Snapshot;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Plans scans. A large plan comes in pages whose tokens hold all that is needed, so any server can answer them. */
+public final class ScanPlanner {
+    private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
+
+    private final NodeContext context;
+
+    public ScanPlanner(NodeContext context) {
+        this.context = context;
+    }
+
+    public ObjectNode plan(CatalogTable table, JsonNode request) {
+        if (INCREMENTAL.stream().anyMatch(request::hasNonNull)) {
+            throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
+        }
+        Long snapshotId = Json.read("plan request", () -> JsonUtil.getLongOrNull("snapshot-id", request));
+        JsonNode filter = request.hasNonNull("filter") ? request.get("filter") : BooleanNode.TRUE;
+        Expression expression = Json.read("filter", () -> ExpressionParser.fromJson(filter));
+        ObjectNode reply = Json.object()
+                .put("status", "completed")
+                .put("plan-id", context.scheduler().uniqueName());
+        reply.putArray("file-scan-tasks");
+        (snapshotId == null ? table.current() : table.find(snapshotId)).ifPresent(snapshot -> {
+            List<Long> files = new FileSelector(
+                            table,
+                            table.lastInstantOf(snapshot),
+                            request.path("case-sensitive").asBoolean(true))
+                    .select(expression)
+                    .map(List::copyOf)
+                    .orElseGet(() -> table.state()
+                            .filesAt(snapshot.instant())
+                            .map(DataFile::id)
+                            .toList());
+            List<List<Long>> pages = files.stream()
+                    .gather(Gatherers.windowFixed(SnapshotFiles.BATCH_FILES))
+                    .toList();
+            pages.stream().findFirst().ifPresent(first -> reply.setAll(page(table, snapshot, first, filter)));
+            pages.stream()
+                    .skip(1)
+                    .forEach(page -> reply.withArray("plan-tasks").add(token(table, snapshot, page, filter)));
+        });
+        return reply;
+    }
+
+    public ObjectNode fetch(CatalogTable table, JsonNode request) {
+        JsonNode token = Json.parse(request.path("plan-task").asText());
+        List<Long> files = Json.read("plan task", () -> JsonUtil.getLongList("files", token));
+        Snapshot snapshot = table.state().snapshots().get(token.path("instant").asLong());
+        if (snapshot == null
+                || !token.path("table").asText().equals(table.state().id())) {
+            throw ErrorCode.EXPIRED.error("Cannot finish the plan: its snapshot has expired. Scan again.");
+        }
+        return page(table, snapshot, files, token.path("filter"));
+    }
+
+    private static String token(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {
+        ObjectNode token = Json.object().put("table", table.state().id()).put("instant", snapshot.instant());
+        files.forEach(token.putArray("files")::add);
+        return token.set("filter", filter).toString();
+    }
+
+    private ObjectNode page(CatalogTable table, Snapshot snapshot, List<Long> fileIds, JsonNode filter) {
+        List<DataFile> files =
+                fileIds.stream().map(id -> fileOf(table, snapshot, id)).toList();
+        ObjectNode page = Json.object();
+        ArrayNode tasks = page.putArray("file-scan-tasks");
+        for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
+            PartitionSpec spec = table.iceberg().spec(file.data().specId());
+            ObjectNode task = tasks.addObject();
+            task.set("data-file", Json.parse(ContentFileParser.toJson(file.data(), spec)));
+            // Java applies only what it is sent back. It goes as it came, since clients spell values differently.
+            task.set("residual-filter", filter);
+            if (file.deletes() != null) {
+                ArrayNode deletes = page.withArray("delete-files");
+                task.putArray("delete-file-references").add(deletes.size());
+                deletes.add(Json.parse(ContentFileParser.toJson(file.deletes(), spec)));
+            }
+        }
+        return page;
+    }
+
+    private static DataFile fileOf(CatalogTable table, Snapshot snapshot, long id) {
+        DataFile file = table.state().file(id);
+        if (file == null || !file.visibleAt(snapshot.instant())) {
+            throw ErrorCode.INVALID.error("Invalid plan task: file " + id + " is not in its snapshot");
+        }
+        return file;
+    }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Manifest;
+import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DeleteFile;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The data files of one snapshot in Iceberg's terms, each with a delete file if it has dead rows. */
+final class SnapshotFiles {
+    /** Bounds the dead positions that are held at once, and the size of a manifest or a page of a plan. */
+    static final int BATCH_FILES = 512;
+
+    private static final int PARALLEL_WRITES = 16;
+
+    record Described(
+            DataFile source,
+            org.apache.iceberg.DataFile data,
+            @Nullable DeleteFile deletes) {}
+
+    private final NodeContext context;
+    private final CatalogTable table;
+    private final Snapshot snapshot;
+    private final MetadataFolder folder;
+
+    SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot) {
+        this.context = context;
+        this.table = table;
+        this.snapshot = snapshot;
+        this.folder = folderOf(context, table, snapshot.timeMillis());
+    }
+
+    static MetadataFolder folderOf(NodeContext context, CatalogTable table, long snapshotMillis) {
+        return new MetadataFolder(
+                context.store(), context.cache(), table.state().paths().iceberg(snapshotMillis), table.iceberg());
+    }
+
+    List<Described> describe(List<DataFile> files) {
+        Map<Long, RoaringBitmap> dead = table.reader().deadPositions(files, table.lastInstantOf(snapshot));
+        return context.scheduler()
+                .map(files, PARALLEL_WRITES, file -> describe(file, dead.getOrDefault(file.id(), new RoaringBitmap())));
+    }
+
+    /** Writes the snapshot's ordinary manifests unless they exist, and returns the path of their list. */
+    String manifestList() {
+        return folder.manifestList("snapshot-" + snapshot.instant() + ".avro", () -> {
+            // Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests.
+            Map<Long, List<DataFile>> blocks = table.state()
+                    .filesAt(snapshot.instant())
+                    .collect(Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
+            if (blocks.values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(file -> file.source().binding().quirk() != null)) {
+                return missingManifest("some-files-would-be-misread--run-tidemark-compact--purge.avro");
+            }
+            return blocks.values().stream()
+                    .flatMap(block -> manifestsOf(block).stream())
+                    .toList();
+        });
+    }
+
+    /** The list of a snapshot whose manifests are not written. */
+    String placeholderList() {
+        return folder.manifestList(
+                "planned-on-the-server.avro",
+                () -> missingManifest("no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro"));
+    }
+
+    /**
+     * A writer can append to a list whose one manifest does not exist. A reader fails on a name that says what to do,
+     * and so cannot see wrong rows.
+     */
+    private List<Manifest.Stored> missingManifest(String name) {
+        String path = folder.path(name);
+        Manifest.Entry entry = new Manifest.Entry(table.iceberg().dataFile(path, 1, 1, Map.of()), 1);
+        return List.of(new Manifest.Stored(path, 1, new Manifest(table.iceberg().spec(0), 1, false, List.of(entry))));
+    }
+
+    private List<Manifest.Stored> manifestsOf(List<DataFile> block) {
+        List<Manifest.Entry> added = new ArrayList<>();
+        List<Manifest.Entry> existing = new ArrayList<>();
+        for (Described file : describe(block)) {
+            long addedAt = file.source.addedAt();
+            (addedAt == snapshot.instant() ? added : existing).add(new Manifest.Entry(file.data, addedAt));
+            if (file.deletes != null) {
+                existing.add(new Manifest.Entry(file.deletes, addedAt));
+            }
+        }
+        return Stream.concat(
+                        Manifest.of(added, table.iceberg(), snapshot.id(), true).stream(),
+                        Manifest.of(existing, table.iceberg(), block.getFirst().addedAt(), false).stream())
+                .map(folder::manifest)
+                .toList();
+    }
+
+    private Described describe(DataFile file, RoaringBitmap dead) {
+        ParquetSource source = file.source();
+        if (source.binding().quirk() != null) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot hand " + source.location() + " to an Iceberg reader, which would misread it: "
+                            + source.binding().quirk() + ". Rewrite such files with `tidemark compact --purge`.");
+        }
+        org.apache.iceberg.DataFile data = table.iceberg()
+                .dataFile(
+                        IcebergPaths.of(context.store(), source.location()),
+                        source.size(),
+                        source.rows(),
+                        source.binding().constants());
+        return new Described(file, data, dead.isEmpty() ? null : folder.deletes(data, file.id(), dead));
+    }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.iceberg.metadata.MetadataJson;
+import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.iceberg.DataOperations;
+
+/** Makes the metadata of a table, with manifests for the snapshots that it lists. */
+public final class TableLoader {
+    private static final int LISTED_SNAPSHOTS = 100;
+
+    // The work of one snapshot's manifests is counted in files. Checking this many keys costs about as much as one.
+    private static final int KEYS_PER_FILE = 4_096;
+    private static final int SMALL_TABLE_FILES = 256;
+    private static final int FILES_PER_LOAD = 4_096;
+    private static final int PARALLEL_SNAPSHOTS = 4;
+    private static final int LOAD_ATTEMPTS = 5;
+
+    /** Who reads the metadata. */
+    public enum Audience {
+        /** Lets the server plan its scans, so a large table needs no manifests. */
+        PLANNED,
+        /** May read manifests. */
+        ANY
+    }
+
+    public record Loaded(String location, JsonNode metadata) {}
+
+    private final NodeContext context;
+
+    public TableLoader(NodeContext context) {
+        this.context = context;
+    }
+
+    /** Starts again if cleanup takes a listed snapshot meanwhile. */
+    public Loaded load(Supplier<CatalogTable> table, Audience audience) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return load(table.get(), audience);
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.EXPIRED || attempt == LOAD_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Loaded load(CatalogTable table, Audience audience) {
+        int withManifests = snapshotsWithManifests(table.state(), audience);
+        List<Snapshot> newestFirst = table.snapshots().descendingMap().values().stream()
+                .limit(audience == Audience.PLANNED ? LISTED_SNAPSHOTS : withManifests)
+                .toList();
+        long oldestWithManifests = newestFirst.stream()
+                .limit(withManifests)
+                .mapToLong(Snapshot::instant)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        List<MetadataJson.Listed> listed = context.scheduler()
+                .map(newestFirst.reversed(), withManifests > 1 ? PARALLEL_SNAPSHOTS : 1, snapshot -> {
+                    SnapshotFiles files = new SnapshotFiles(context, table, snapshot);
+                    return listed(
+                            table.state(),
+                            snapshot,
+                            snapshot.instant() >= oldestWithManifests ? files.manifestList() : files.placeholderList());
+                });
+        long updated = table.current().map(Snapshot::timeMillis).orElse(0L);
+        JsonNode metadata = metadata(table.state().header(), updated, listed);
+        byte[] json = Json.bytes(metadata);
+        MetadataFolder folder = SnapshotFiles.folderOf(context, table, updated);
+        // Clients notice a change by this location, and only those that read manifests ever open it.
+        return new Loaded(
+                withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json), metadata);
+    }
+
+    /** Also serves a table that does not exist yet. */
+    public JsonNode metadata(TableHeader header, long updatedMillis, List<MetadataJson.Listed> snapshots) {
+        return MetadataJson.of(
+                ServedProperties.uuidOf(header.id()),
+                IcebergPaths.of(context.store(), new TablePaths(header.id()).incoming()),
+                new IcebergView(header.schema(), header.properties()),
+                ServedProperties.of(header),
+                updatedMillis,
+                snapshots);
+    }
+
+    private static int snapshotsWithManifests(TableState state, Audience audience) {
+        FileSet.Totals stored = state.files().stored();
+        long work = 1L + stored.files() + (state.schema().keyed() ? stored.rows() / KEYS_PER_FILE : 0);
+        return audience == Audience.PLANNED && work > SMALL_TABLE_FILES
+                ? 0
+                : Math.clamp(FILES_PER_LOAD / work, 1, LISTED_SNAPSHOTS);
+    }
+
+    private static MetadataJson.Listed listed(TableState state, Snapshot snapshot, String manifestList) {
+        Map<String, String> summary = new HashMap<>();
+        // Incremental readers take an append to add rows and nothing else, which an upsert does not promise.
+        String write = state.schema().keyed() ? DataOperations.OVERWRITE : DataOperations.APPEND;
+        summary.put("operation", snapshot.compaction() ? DataOperations.REPLACE : write);
+        Event event = state.history().get(snapshot.instant());
+        if (event != null && !snapshot.compaction()) {
+            summary.put("added-data-files", String.valueOf(event.files()));
+            summary.put("added-records", String.valueOf(event.rows()));
+        }
+        summary.putAll(snapshot.summary());
+        Long parentId = snapshot.parentId() == 0 ? null : snapshot.parentId();
+        return new MetadataJson.Listed(
+                snapshot.id(), parentId, snapshot.instant(), snapshot.timeMillis(), summary, manifestList);
+    }
+}

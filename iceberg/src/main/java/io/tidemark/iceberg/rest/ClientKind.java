@@ -1,0 +1,31 @@
+package io.tidemark.iceberg.rest;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** How a client finds the files to read. */
+enum ClientKind {
+    /** A release that is known to let the server plan. */
+    PLANNING,
+    /** It is offered planning, and may or may not use it. */
+    UNKNOWN,
+    /** It asked for {@link #MANIFESTS_WAREHOUSE}, and is not offered planning. */
+    MANIFESTS;
+
+    /** The catalog option {@code warehouse} with this value becomes the prefix of the client's paths. */
+    static final String MANIFESTS_WAREHOUSE = "manifests";
+
+    private static final Pattern VERSION = Pattern.compile("(Apache Iceberg|PyIceberg) ([0-9]{1,4})\\.([0-9]{1,4})");
+
+    static ClientKind of(Map<String, String> headers) {
+        Matcher version = VERSION.matcher(headers.getOrDefault("x-client-version", ""));
+        if (!version.lookingAt()) {
+            return UNKNOWN;
+        }
+        int[] firstPlanning = version.group(1).equals("PyIceberg") ? new int[] {0, 11} : new int[] {1, 11};
+        int[] release = {Integer.parseInt(version.group(2)), Integer.parseInt(version.group(3))};
+        return Arrays.compare(release, firstPlanning) >= 0 ? PLANNING : UNKNOWN;
+    }
+}

@@ -1,0 +1,242 @@
+package io.tidemark.iceberg.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.server.Server;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.read.CatalogTable;
+import io.tidemark.iceberg.read.ScanPlanner;
+import io.tidemark.iceberg.read.TableLoader;
+import io.tidemark.iceberg.transfer.ImportRequest;
+import io.tidemark.iceberg.transfer.Importer;
+import io.tidemark.iceberg.write.TableCommitter;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.TableHeader;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.rest.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** The Iceberg REST catalog protocol, for any HTTP server to mount. Every table is in the namespace {@code default}. */
+public final class IcebergCatalog {
+    private static final String NAMESPACE = "default";
+    private static final Pattern PATH = Pattern.compile("/v1(?<prefix>/" + ClientKind.MANIFESTS_WAREHOUSE
+            + ")?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
+
+    private record Call(String table, Map<String, String> query, ClientKind client, byte[] body) {
+        JsonNode json() {
+            return Json.parse(new String(body, StandardCharsets.UTF_8));
+        }
+    }
+
+    private final Server server;
+    private final TableLoader loader;
+    private final ScanPlanner planner;
+    private final TableCommitter committer;
+    private final Importer importer;
+    private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
+
+    public IcebergCatalog(NodeContext context, Server server, ImportPolicy policy) {
+        this.server = server;
+        loader = new TableLoader(context);
+        planner = new ScanPlanner(context);
+        committer = new TableCommitter(context, server, policy);
+        importer = new Importer(context, server, policy);
+        routes.put(Endpoint.V1_LIST_NAMESPACES, this::listNamespaces);
+        routes.put(Endpoint.V1_CREATE_NAMESPACE, this::createNamespace);
+        routes.put(Endpoint.V1_LOAD_NAMESPACE, _ -> Reply.of(namespace()));
+        routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
+        routes.put(Endpoint.V1_LIST_TABLES, _ -> listTables());
+        routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);
+        routes.put(Endpoint.V1_REGISTER_TABLE, this::registerTable);
+        routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table, call.client));
+        routes.put(Endpoint.V1_TABLE_EXISTS, this::tableExists);
+        routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
+        routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
+        routes.put(
+                Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
+                call -> Reply.of(planner.plan(CatalogTable.open(server, call.table), call.json())));
+        routes.put(
+                Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
+                call -> Reply.of(planner.fetch(CatalogTable.open(server, call.table), call.json())));
+    }
+
+    /**
+     * @param path what follows {@code /iceberg}, not decoded
+     * @param headers by name in lower case
+     */
+    public Reply handle(
+            String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body) {
+        try {
+            Call call = new Call("", query, ClientKind.of(headers), body);
+            return switch (method + " " + path) {
+                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""));
+                case "POST /imports" ->
+                    Reply.of(Json.object().put("instant", importer.run(ImportRequest.of(call.json()))));
+                default -> route(method, path, call);
+            };
+        } catch (TidemarkException e) {
+            return Reply.error(e);
+        }
+    }
+
+    private Reply route(String method, String path, Call call) {
+        Matcher parts = PATH.matcher(path);
+        if (!parts.matches()) {
+            return unsupported(method, path);
+        }
+        String namespace = parts.group("namespace");
+        String table = parts.group("table");
+        if (namespace != null && !namespace.equals(NAMESPACE)) {
+            return table != null && method.equals("GET")
+                    ? Reply.error(ErrorCode.NOT_FOUND.error(
+                            "Table does not exist: " + decode(namespace) + "." + decode(table)))
+                    : noSuchNamespace(decode(namespace));
+        }
+        String template = "/v1/{prefix}/namespaces" + (namespace == null ? "" : "/{namespace}")
+                + (table == null ? "" : "/tables/{table}") + Objects.requireNonNullElse(parts.group("rest"), "");
+        Function<Call, Reply> route = routes.get(Json.read("method", () -> Endpoint.create(method, template)));
+        ClientKind client = parts.group("prefix") == null ? call.client : ClientKind.MANIFESTS;
+        return route == null
+                ? unsupported(method, path)
+                : route.apply(new Call(table == null ? "" : decode(table), call.query, client, call.body));
+    }
+
+    private Reply config(String warehouse) {
+        boolean planning = !warehouse.equals(ClientKind.MANIFESTS_WAREHOUSE);
+        ObjectNode config = Json.object();
+        config.putObject("defaults");
+        ObjectNode overrides =
+                config.putObject("overrides").put("rest-scan-planning-enabled", String.valueOf(planning));
+        if (!planning) {
+            overrides.put("prefix", ClientKind.MANIFESTS_WAREHOUSE);
+        }
+        ArrayNode endpoints = config.putArray("endpoints");
+        routes.keySet().forEach(endpoint -> endpoints.add(endpoint.toString()));
+        return Reply.of(config);
+    }
+
+    private Reply listNamespaces(Call call) {
+        String parent = call.query.getOrDefault("parent", "");
+        ObjectNode reply = Json.object();
+        ArrayNode namespaces = reply.putArray("namespaces");
+        if (parent.isEmpty()) {
+            namespaces.addArray().add(NAMESPACE);
+        }
+        return parent.isEmpty() || parent.equals(NAMESPACE) ? Reply.of(reply) : noSuchNamespace(parent);
+    }
+
+    private Reply createNamespace(Call call) {
+        JsonNode name = call.json().path("namespace");
+        throw name.equals(namespace().get("namespace"))
+                ? ErrorCode.EXISTS.error("Namespace already exists: " + NAMESPACE)
+                : ErrorCode.INVALID.error(
+                        "Cannot create the namespace " + name + ": all tables are in '" + NAMESPACE + "'");
+    }
+
+    private Reply listTables() {
+        ObjectNode reply = Json.object();
+        ArrayNode identifiers = reply.putArray("identifiers");
+        server.tableNames()
+                .forEach(name -> identifiers
+                        .addObject()
+                        .put("name", name)
+                        .putArray("namespace")
+                        .add(NAMESPACE));
+        return Reply.of(reply);
+    }
+
+    private Reply createTable(Call call) {
+        JsonNode request = call.json();
+        TableHeader header = committer.define(request);
+        if (request.path("stage-create").asBoolean()) {
+            return loaded(loader.metadata(header, 0, List.of()), null, call.client);
+        }
+        committer.create(header);
+        return loadAfterChange(header.name(), call.client);
+    }
+
+    private Reply registerTable(Call call) {
+        ImportRequest request = ImportRequest.ofRegistration(call.json());
+        importer.run(request);
+        return loadAfterChange(request.table(), call.client);
+    }
+
+    private Reply tableExists(Call call) {
+        CatalogTable.open(server, call.table);
+        return Reply.NO_CONTENT;
+    }
+
+    private Reply commit(Call call) {
+        committer.commit(call.table, call.json());
+        return loadAfterChange(call.table, call.client);
+    }
+
+    private Reply dropTable(Call call) {
+        server.execute(call.table, new DropTable());
+        return Reply.NO_CONTENT;
+    }
+
+    /** The change stands even if this fails, so the client must not be told that it was refused. */
+    private Reply loadAfterChange(String table, ClientKind client) {
+        try {
+            return load(table, client);
+        } catch (TidemarkException e) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "The change was made, but the table cannot be loaded: " + e.getMessage(), e);
+        }
+    }
+
+    private Reply load(String table, ClientKind client) {
+        TableLoader.Loaded loaded = loader.load(
+                () -> CatalogTable.open(server, table),
+                client == ClientKind.PLANNING ? TableLoader.Audience.PLANNED : TableLoader.Audience.ANY);
+        return loaded(loaded.metadata(), loaded.location(), client);
+    }
+
+    private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {
+        ObjectNode reply = Json.object();
+        if (location != null) {
+            reply.put("metadata-location", location);
+        }
+        reply.putObject("config").put("scan-planning-mode", client == ClientKind.MANIFESTS ? "client" : "server");
+        return Reply.of(reply.set("metadata", metadata));
+    }
+
+    private static ObjectNode namespace() {
+        ObjectNode namespace = Json.object();
+        namespace.putArray("namespace").add(NAMESPACE);
+        namespace.putObject("properties");
+        return namespace;
+    }
+
+    private static Reply noSuchNamespace(String name) {
+        return Reply.error(
+                404,
+                "NoSuchNamespaceException",
+                "Namespace does not exist: " + name + ". All tables are in '" + NAMESPACE + "'.");
+    }
+
+    private static Reply unsupported(String method, String path) {
+        return Reply.error(
+                406,
+                "UnsupportedOperationException",
+                "Cannot answer " + method + " " + path + ": the catalog does not support it");
+    }
+
+    private static String decode(String segment) {
+        return Json.read("path", () -> URLDecoder.decode(segment, StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.iceberg.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.Map;
+
+/** An HTTP response. Its body is JSON, or empty. */
+@SuppressWarnings("ArrayRecordComponent")
+public record Reply(int status, Map<String, String> headers, byte[] body) {
+    static final Reply NO_CONTENT = new Reply(204, Map.of(), new byte[0]);
+
+    private static final Map<String, String> JSON = Map.of("Content-Type", "application/json");
+
+    static Reply of(JsonNode body) {
+        return new Reply(200, JSON, Json.bytes(body));
+    }
+
+    /** Clients pick their exception by the status and the type. */
+    static Reply error(int status, String type, String message) {
+        ObjectNode body = Json.object();
+        body.putObject("error").put("message", message).put("type", type).put("code", status);
+        return new Reply(status, JSON, Json.bytes(body));
+    }
+
+    /** After a 4xx a client deletes the files of its commit, so only errors that changed nothing may have one. */
+    public static Reply error(TidemarkException error) {
+        String message = error.getMessage();
+        return switch (error.code()) {
+            case INVALID, EXPIRED, TOO_LARGE -> error(400, "BadRequestException", message);
+            case UNAUTHORIZED -> error(401, "NotAuthorizedException", message);
+            case NOT_FOUND -> error(404, "NoSuchTableException", message);
+            case EXISTS -> error(409, "AlreadyExistsException", message);
+            case REFUSED -> error(409, "CommitFailedException", message);
+            case DAMAGED, INTERNAL -> error(500, "ServiceFailureException", message);
+            case NOT_READY, UNAVAILABLE -> error(503, "ServiceUnavailableException", message);
+        };
+    }
+}

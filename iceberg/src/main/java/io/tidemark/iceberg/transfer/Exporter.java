@@ -1,0 +1,149 @@
+package io.tidemark.iceberg.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.Manifest;
+import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.iceberg.metadata.MetadataJson;
+import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.iceberg.metadata.StoreFileIO;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+
+/** Writes one snapshot as an ordinary Iceberg table in a folder, which any catalog can register. */
+public final class Exporter {
+    private static final int COPY_BYTES = 8 << 20;
+    private static final int PARALLEL_COPIES = 8;
+    private static final int MANIFEST_FILES = 4_096;
+
+    /** What was written. */
+    public record Exported(String metadataLocation, int files, long rows) {}
+
+    private final ObjectStore source;
+    private final ObjectStore target;
+    private final Scheduler scheduler;
+    private final ReadCache cache;
+
+    /** The source reads the cluster's URIs, and the target's root is the new table's folder. */
+    public Exporter(ObjectStore source, ObjectStore target, Scheduler scheduler) {
+        this.source = source;
+        this.target = target;
+        this.scheduler = scheduler;
+        this.cache = new ReadCache(scheduler, COPY_BYTES);
+    }
+
+    /**
+     * @param served the catalog's metadata, with manifests
+     * @param copyData if false, the export names data files that the cluster deletes once it has compacted them
+     */
+    public Exported export(JsonNode served, boolean copyData) {
+        String location = IcebergPaths.of(target, "");
+        if (!target.list("", 1).isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot export to " + location + ": it is not empty");
+        }
+        TableMetadata metadata = TableMetadataParser.fromJson(served);
+        IcebergView view = viewOf(metadata);
+        MetadataFolder folder = new MetadataFolder(target, cache, "metadata/", view);
+        List<LiveFile> files = LiveFile.of(
+                metadata,
+                new StoreFileIO(source, IcebergPaths::toUri),
+                new ParquetFiles(source, scheduler, cache),
+                scheduler);
+        List<List<Manifest.Entry>> entries =
+                scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
+                    LiveFile file = files.get(i);
+                    org.apache.iceberg.DataFile data =
+                            copyData ? copy(file.data(), view, "data/" + i + ".parquet") : file.data();
+                    return file.deleted().isEmpty()
+                            ? List.of(new Manifest.Entry(data, 1))
+                            : List.of(
+                                    new Manifest.Entry(data, 1),
+                                    new Manifest.Entry(folder.deletes(data, i, file.deleted()), 1));
+                });
+        long now = scheduler.nowMillis();
+        List<MetadataJson.Listed> snapshot = metadata.currentSnapshot() == null
+                ? List.of()
+                : List.of(snapshot(
+                        metadata.currentSnapshot().snapshotId(),
+                        now,
+                        folder,
+                        view,
+                        entries.stream().flatMap(List::stream).toList()));
+        // These two come last, so that an export that was cut short is no table.
+        String uuid = ServedProperties.uuidOf(scheduler.uniqueName());
+        target.put(
+                "metadata/v1.metadata.json",
+                Json.bytes(MetadataJson.of(uuid, location, view, properties(metadata, copyData), now, snapshot)));
+        target.put("metadata/version-hint.text", "1".getBytes(StandardCharsets.UTF_8));
+        long rows = files.stream()
+                .mapToLong(file -> file.data().recordCount() - file.deleted().getLongCardinality())
+                .sum();
+        return new Exported(folder.path("v1.metadata.json"), files.size(), rows);
+    }
+
+    private static IcebergView viewOf(TableMetadata metadata) {
+        Map<String, String> properties = new HashMap<>(metadata.properties());
+        properties.putAll(IcebergSchemas.commentsOf(metadata.schema()));
+        List<Integer> key = List.copyOf(metadata.schema().identifierFieldIds());
+        return new IcebergView(
+                new Schema(IcebergSchemas.columnsOf(metadata.schema()), key, metadata.lastColumnId()), properties);
+    }
+
+    private static MetadataJson.Listed snapshot(
+            long id, long now, MetadataFolder folder, IcebergView view, List<Manifest.Entry> entries) {
+        String list = folder.manifestList(
+                "snapshot-" + id + ".avro",
+                () -> entries.stream()
+                        .gather(Gatherers.windowFixed(MANIFEST_FILES))
+                        .flatMap(batch -> Manifest.of(batch, view, id, true).stream())
+                        .map(folder::manifest)
+                        .toList());
+        return new MetadataJson.Listed(id, null, 1, now, Map.of("operation", DataOperations.OVERWRITE), list);
+    }
+
+    /** A table that shares its data files must not delete them. */
+    private static Map<String, String> properties(TableMetadata metadata, boolean ownsData) {
+        Map<String, String> properties = new HashMap<>(metadata.properties());
+        properties
+                .keySet()
+                .removeIf(name -> name.startsWith("tidemark.") || name.equals(TableProperties.MANIFEST_MERGE_ENABLED));
+        properties.put(TableProperties.GC_ENABLED, String.valueOf(ownsData));
+        return properties;
+    }
+
+    private org.apache.iceberg.DataFile copy(org.apache.iceberg.DataFile file, IcebergView view, String key) {
+        String from = IcebergPaths.toUri(file.location());
+        try (Upload upload = target.upload(key)) {
+            for (long offset = 0; offset < file.fileSizeInBytes(); offset += COPY_BYTES) {
+                byte[] bytes =
+                        source.read(new Slice(from, offset, Math.min(COPY_BYTES, file.fileSizeInBytes() - offset)));
+                upload.write(bytes, 0, bytes.length);
+            }
+            upload.finish();
+        }
+        return DataFiles.builder(view.spec(file.specId()))
+                .copy(file)
+                .withPath(IcebergPaths.of(target, key))
+                .build();
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.iceberg.transfer;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.StoreFileIO;
+import io.tidemark.store.ImportPolicy;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the current snapshot of an Iceberg table. Its history, partitioning and properties stay behind. */
+final class IcebergSource {
+    private final NodeContext context;
+    private final ImportPolicy policy;
+    private final StoreFileIO io;
+
+    IcebergSource(NodeContext context, ImportPolicy policy) {
+        this.context = context;
+        this.policy = policy;
+        this.io = new StoreFileIO(context.store(), path -> policy.check(IcebergPaths.toUri(path)));
+    }
+
+    ForeignTable read(String source) {
+        TableMetadata metadata =
+                TableMetadataParser.read(io, IcebergPaths.of(context.store(), metadataFile(policy.check(source))));
+        List<Column> columns = IcebergSchemas.columnsOf(metadata.schema());
+        List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler());
+        return new ForeignTable(
+                metadata.schema(),
+                metadata.lastColumnId(),
+                context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)));
+    }
+
+    /** In other catalogs' folders the highest-numbered file may be of a commit that failed, so only they can tell. */
+    private String metadataFile(String source) {
+        if (source.contains(".metadata.json")) {
+            return source;
+        }
+        String folder = source.replaceFirst("/?$", "/metadata/");
+        String hint = policy.check(folder + "version-hint.text");
+        if (context.store().stat(hint).isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot tell the current snapshot of " + source
+                    + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.");
+        }
+        int version = Integer.parseInt(new String(context.store().get(hint), StandardCharsets.UTF_8).strip());
+        // The hint is written after the commit, and may lag.
+        while (numbered(folder, version + 1).isPresent()) {
+            version++;
+        }
+        return numbered(folder, version)
+                .orElseThrow(() -> ErrorCode.INVALID.error("Cannot find the metadata file that " + hint + " names"));
+    }
+
+    private Optional<String> numbered(String folder, int version) {
+        return Stream.of(".metadata.json", ".gz.metadata.json")
+                .map(ending -> policy.check(folder + "v" + version + ending))
+                .filter(location -> context.store().stat(location).isPresent())
+                .findFirst();
+    }
+
+    private ForeignTable.File describe(TableMetadata metadata, List<Column> columns, LiveFile file) {
+        if (file.data().format() != FileFormat.PARQUET || file.data().keyMetadata() != null) {
+            throw refuse(file, "it is not plain Parquet");
+        }
+        String location = io.locate(file.data().location());
+        List<FileField> fields = context.parquet().fieldsOf(location);
+        boolean byId = fields.stream().allMatch(field -> field.id() != null);
+        if (!byId && !namesAreCurrent(metadata, fields)) {
+            throw refuse(
+                    file,
+                    "it has no field ids, and its columns were renamed or dropped, or the table has no name mapping");
+        }
+        Map<Integer, String> constants = new TreeMap<>();
+        List<PartitionField> partitionFields =
+                metadata.spec(file.data().specId()).fields();
+        for (int i = 0; i < partitionFields.size(); i++) {
+            PartitionField partition = partitionFields.get(i);
+            Object value = file.data().partition().get(i, Object.class);
+            for (Column column : columns) {
+                if (partition.transform().isIdentity()
+                        && partition.sourceId() == column.id()
+                        && value != null
+                        && !holds(fields, column, byId)) {
+                    constants.put(
+                            column.id(), Values.text(column.type(), IcebergSchemas.fromInternal(column.type(), value)));
+                }
+            }
+        }
+        return new ForeignTable.File(location, new Binding(byId, constants), file.deleted());
+    }
+
+    private static boolean holds(List<FileField> fields, Column column, boolean byId) {
+        return fields.stream()
+                .anyMatch(field -> byId
+                        ? Objects.equals(field.id(), column.id())
+                        : field.name().equals(column.name()));
+    }
+
+    /** Whether matching the file by today's names gives what the table's name mapping gives. */
+    private static boolean namesAreCurrent(TableMetadata metadata, List<FileField> fields) {
+        String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        return mapping != null
+                && sameIds(
+                        FileField.Shape.STRUCT,
+                        fields,
+                        NameMappingParser.fromJson(mapping).asMappedFields(),
+                        MappingUtil.create(metadata.schema()).asMappedFields());
+    }
+
+    private static boolean sameIds(
+            FileField.Shape parent,
+            List<FileField> fields,
+            @Nullable MappedFields mapped,
+            @Nullable MappedFields current) {
+        if (mapped == null || current == null) {
+            return fields.isEmpty();
+        }
+        for (FileField field : fields) {
+            String name = switch (parent) {
+                case LIST -> "element";
+                case MAP -> field == fields.getFirst() ? "key" : "value";
+                default -> field.name();
+            };
+            Integer id = current.id(name);
+            if (id == null
+                    || !id.equals(mapped.id(name))
+                    || !sameIds(
+                            field.shape(),
+                            field.children(),
+                            mapped.field(id).nestedMapping(),
+                            current.field(id).nestedMapping())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static TidemarkException refuse(LiveFile file, String why) {
+        return ErrorCode.INVALID.error(
+                "Cannot import " + file.data().location() + ": " + why + ". Rewrite the file first.");
+    }
+}

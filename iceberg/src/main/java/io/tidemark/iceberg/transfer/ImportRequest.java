@@ -1,0 +1,46 @@
+package io.tidemark.iceberg.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * Asks for a new table made of existing files.
+ *
+ * @param source an Iceberg table's metadata file or folder, or else a folder of Parquet files
+ * @param properties as when a client creates a table
+ */
+public record ImportRequest(String table, String source, boolean iceberg, Map<String, String> properties) {
+    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?}}. */
+    public static ImportRequest of(JsonNode json) {
+        return Json.read(
+                "import",
+                () -> new ImportRequest(
+                        JsonUtil.getString("table", json),
+                        JsonUtil.getString("source", json),
+                        isIceberg(JsonUtil.getString("format", json)),
+                        json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of()));
+    }
+
+    /** From the protocol's request to register a table. */
+    public static ImportRequest ofRegistration(JsonNode json) {
+        return Json.read(
+                "registration",
+                () -> new ImportRequest(
+                        JsonUtil.getString("name", json),
+                        IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)),
+                        true,
+                        Map.of()));
+    }
+
+    private static boolean isIceberg(String format) {
+        if (!List.of("iceberg", "parquet").contains(format)) {
+            throw ErrorCode.INVALID.error("Invalid format '" + format + "': use iceberg or parquet");
+        }
+        return format.equals("iceberg");
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.iceberg.transfer;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.CatalogFiles;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.write.TableHeaders;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.DataOperations;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a table of existing files, reading only their footers and deletes. It appears whole, or not at all. */
+public final class Importer {
+    static final int PARALLEL_READS = 32;
+
+    private final NodeContext context;
+    private final Server server;
+    private final ImportPolicy policy;
+
+    public Importer(NodeContext context, Server server, ImportPolicy policy) {
+        this.context = context;
+        this.server = server;
+        this.policy = policy;
+    }
+
+    /** Returns the instant of the import. */
+    public long run(ImportRequest request) {
+        Names.check("table", request.table());
+        server.checkNameFree(request.table());
+        ForeignTable foreign = read(request);
+        TableHeader plain = TableHeaders.of(
+                context.scheduler().uniqueName(),
+                request.table(),
+                foreign.schema(),
+                foreign.lastColumnId(),
+                request.properties());
+        String pathColumns = IcebergView.pathColumnsOf(foreign.files().stream().map(ForeignTable.File::binding));
+        TableHeader header = pathColumns.isEmpty()
+                ? plain
+                : plain.withProperties(plain.properties().plus(IcebergView.PATH_COLUMNS, pathColumns));
+        List<Command> first = foreign.files().isEmpty() ? List.of() : List.of(commitOf(header, foreign.files()));
+        TableState state = server.createTable(header, first);
+        return state.snapshots().isEmpty() ? state.instant() : state.snapshots().firstKey();
+    }
+
+    private ForeignTable read(ImportRequest request) {
+        try {
+            return Json.read(
+                    "table at " + request.source(),
+                    () -> request.iceberg()
+                            ? new IcebergSource(context, policy).read(request.source())
+                            : new FolderSource(context, policy).read(request.source()));
+        } catch (DamagedObjectException e) {
+            throw ErrorCode.INVALID.error(e.getMessage(), e);
+        }
+    }
+
+    private Commit commitOf(TableHeader table, List<ForeignTable.File> files) {
+        ParquetFiles parquet = context.parquet();
+        List<ParquetSource> sources = context.scheduler().map(files, PARALLEL_READS, file -> {
+            ParquetSource source = parquet.inspect(file.location(), table.schema(), file.binding());
+            if (!file.deleted().isEmpty()
+                    && Integer.toUnsignedLong(file.deleted().last()) >= source.rows()) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot import " + file.location() + ": a delete names a row that it does not have");
+            }
+            return source;
+        });
+        CatalogFiles.Deleted deleted = storeVectors(table, files);
+        // An incremental reader would take an append's rows without its deletes.
+        SnapshotTerms terms = deleted == null
+                ? SnapshotTerms.NONE
+                : new SnapshotTerms(0, Map.of("operation", DataOperations.OVERWRITE), null);
+        return Commit.of("import-" + table.id(), new CatalogFiles(table.id(), sources, deleted, terms), false, false);
+    }
+
+    private CatalogFiles.@Nullable Deleted storeVectors(TableHeader table, List<ForeignTable.File> files) {
+        UploadName upload = new UploadName(1, context.scheduler().uniqueName());
+        VectorPack pack = new VectorPack(new TablePaths(table.id()).upload(upload, "vectors"));
+        Map<Integer, VectorRef> vectors = new TreeMap<>();
+        for (int i = 0; i < files.size(); i++) {
+            int[] positions = files.get(i).deleted().toArray();
+            if (positions.length > 0) {
+                // They were dead at the table's first instant.
+                long[] instants = new long[positions.length];
+                Arrays.fill(instants, 1);
+                vectors.put(i, new VectorRef(pack.add(DeletionVector.of(positions, instants)), positions.length));
+            }
+        }
+        if (vectors.isEmpty()) {
+            return null;
+        }
+        pack.write(context.store());
+        return new CatalogFiles.Deleted(upload, vectors);
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.iceberg.write;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * What a snapshot's summary tells about its writer. A writer that notes its own progress there may have decided what
+ * to append by reading earlier notes, so its append is not blind.
+ *
+ * @param notes the entries that the writer added to Iceberg's own
+ */
+record AppendSummary(Map<String, String> notes) {
+    private static final Pattern ROUTINE = Pattern.compile(
+            "(added|total|manifests)-.*|changed-partition-count|entries-processed"
+                    + "|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version|app-(id|name)|spark\\.app\\..*");
+    private static final String QUERY = "spark.sql.streaming.queryId";
+    private static final String EPOCH = "spark.sql.streaming.epochId";
+    private static final int MAX_CHARACTERS = 4_096;
+
+    static AppendSummary of(List<org.apache.iceberg.Snapshot> snapshots) {
+        Map<String, String> notes = new TreeMap<>();
+        snapshots.forEach(snapshot -> notes.putAll(snapshot.summary()));
+        notes.keySet().removeIf(name -> ROUTINE.matcher(name).matches());
+        if (notes.toString().length() > MAX_CHARACTERS) {
+            throw Updates.refuse("keep the snapshot's properties", "they are over " + MAX_CHARACTERS + " characters");
+        }
+        return new AppendSummary(notes);
+    }
+
+    /** Spark's streaming writer reads earlier snapshots only to skip a repeated epoch, which the request id does too. */
+    boolean blind() {
+        return Set.of(QUERY, EPOCH).containsAll(notes.keySet());
+    }
+
+    String requestId(long snapshotId) {
+        return notes.containsKey(QUERY) && notes.containsKey(EPOCH)
+                ? "spark-" + notes.get(QUERY) + "-" + notes.get(EPOCH)
+                : "iceberg-" + snapshotId;
+    }
+}

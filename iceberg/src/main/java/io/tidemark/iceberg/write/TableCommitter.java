@@ -1,0 +1,200 @@
+package io.tidemark.iceberg.write;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.MetadataJson;
+import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.iceberg.read.TableLoader;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
+import org.apache.iceberg.UpdateRequirement.AssertTableDoesNotExist;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns each of a client's commits into one record of the timeline, or refuses the whole of it. */
+public final class TableCommitter {
+    private static final Logger LOG = LoggerFactory.getLogger(TableCommitter.class);
+    private static final Pattern TABLE_ID = Pattern.compile("[0-9a-f]{32}");
+
+    private final NodeContext context;
+    private final Server server;
+    private final ImportPolicy policy;
+
+    public TableCommitter(NodeContext context, Server server, ImportPolicy policy) {
+        this.context = context;
+        this.server = server;
+        this.policy = policy;
+    }
+
+    /** The table that a create request describes. Nothing is stored yet. */
+    public TableHeader define(JsonNode request) {
+        Updates.checkUnpartitioned(request.path("partition-spec").path("fields").isEmpty());
+        Updates.checkUnsorted(request.path("write-order").path("fields").isEmpty());
+        if (request.hasNonNull("location")) {
+            throw locationRefused();
+        }
+        TableHeader header = Json.read(
+                "table",
+                () -> TableHeaders.of(
+                        context.scheduler().uniqueName(),
+                        JsonUtil.getString("name", request),
+                        TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request))),
+                        0,
+                        request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
+        server.checkNameFree(header.name());
+        return header;
+    }
+
+    public void create(TableHeader header) {
+        server.createTable(header, List.of());
+    }
+
+    public void commit(String table, JsonNode body) {
+        UpdateTableRequest request = Json.read("commit", () -> UpdateTableRequestParser.fromJson(body));
+        Updates updates = new Updates(request.updates());
+        try {
+            if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
+                createStaged(table, updates);
+            } else {
+                update(server.table(table), updates, request.requirements());
+            }
+        } catch (TidemarkException e) {
+            // Too old to judge is no refusal.
+            throw e.code() == ErrorCode.EXPIRED ? ErrorCode.INTERNAL.error(e.getMessage(), e) : e;
+        }
+    }
+
+    /** The table appears with its first rows, or not at all. */
+    private void createStaged(String name, Updates updates) {
+        String id = Objects.requireNonNullElse(updates.uuid, "").replace("-", "");
+        if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
+            throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
+        }
+        TableHeader header = TableHeaders.of(id, name, updates.schema, 0, updates.set);
+        checkIdentity(header, updates);
+        unlessDone(
+                () -> server.findTable(name)
+                        .filter(state -> state.id().equals(id))
+                        .isPresent(),
+                () -> {
+                    if (updates.snapshots.isEmpty()) {
+                        create(header);
+                        return;
+                    }
+                    Append append = new Append(updates.snapshots);
+                    ClientFiles files = append.files(context.store(), policy, header);
+                    server.createTable(header, List.of(append.toCommit(context, header, files, null)));
+                    discard(files);
+                });
+    }
+
+    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements) {
+        checkIdentity(state.header(), updates);
+        TableAltered change = Alterations.of(state.header(), updates);
+        boolean alters = change.columns() != null
+                || !change.set().isEmpty()
+                || !change.removed().isEmpty();
+        if (updates.snapshots.isEmpty()) {
+            checkRequirements(state, requirements);
+            if (alters) {
+                server.execute(state.name(), new AlterTable(state.id(), change));
+            }
+            return;
+        }
+        if (alters) {
+            throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
+        }
+        Append append = new Append(updates.snapshots);
+        if (append.committedIn(state)) {
+            return;
+        }
+        // Columns are only added, so files for an older schema fit; the branch is judged at the commit's own instant.
+        checkRequirements(
+                state,
+                requirements.stream()
+                        .filter(requirement -> !(requirement instanceof AssertRefSnapshotID))
+                        .toList());
+        Long unchangedSince = append.unchangedSince(state, requirements);
+        unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
+            ClientFiles files = append.files(context.store(), policy, state.header());
+            server.execute(state.name(), append.toCommit(context, state.header(), files, unchangedSince));
+            discard(files);
+        });
+    }
+
+    /** A repeated request can fail just because its first copy succeeded, and took the manifests with it. */
+    private static void unlessDone(BooleanSupplier done, Runnable work) {
+        try {
+            work.run();
+        } catch (TidemarkException e) {
+            if (!done.getAsBoolean()) {
+                throw e;
+            }
+        }
+    }
+
+    private void discard(ClientFiles files) {
+        context.scheduler()
+                .start(() -> context.store().delete(files.metadata()))
+                .exceptionally(error -> {
+                    LOG.warn("Cannot delete {}", files.metadata(), error);
+                    return null;
+                });
+    }
+
+    private void checkIdentity(TableHeader header, Updates updates) {
+        if (updates.uuid != null && !updates.uuid.equals(ServedProperties.uuidOf(header.id()))) {
+            throw Updates.refuse("change the table's UUID", "it is the table's id");
+        }
+        if (updates.location != null
+                && !updates.location.equals(IcebergPaths.of(context.store(), new TablePaths(header.id()).incoming()))) {
+            throw locationRefused();
+        }
+    }
+
+    private void checkRequirements(TableState state, List<UpdateRequirement> requirements) {
+        List<MetadataJson.Listed> current = Stream.ofNullable(
+                        state.snapshots().isEmpty()
+                                ? null
+                                : state.snapshots().lastEntry().getValue())
+                .map(snapshot -> new MetadataJson.Listed(snapshot.id(), null, snapshot.instant(), 0, Map.of(), ""))
+                .toList();
+        TableMetadata metadata =
+                TableMetadataParser.fromJson(new TableLoader(context).metadata(state.header(), 0, current));
+        try {
+            requirements.forEach(requirement -> requirement.validate(metadata));
+        } catch (CommitFailedException e) {
+            throw ErrorCode.REFUSED.error(String.valueOf(e.getMessage()), e);
+        } catch (org.apache.iceberg.exceptions.ValidationException e) {
+            throw ErrorCode.INVALID.error("Invalid requirement: " + e.getMessage(), e);
+        }
+    }
+
+    private static TidemarkException locationRefused() {
+        return Updates.refuse("choose a table's location", "every table is in the cluster's store");
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.iceberg.write;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.Manifest;
+import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableHeader;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.TypeUtil;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** Defines a table from Iceberg's description of one. */
+public final class TableHeaders {
+    private TableHeaders() {}
+
+    /**
+     * Keeps the field ids. The key is {@link ServedProperties#KEY}, or else the identifier fields.
+     *
+     * @param reservedIds the highest field id that the table's files may hold
+     */
+    public static TableHeader of(
+            String id, String name, org.apache.iceberg.Schema schema, int reservedIds, Map<String, String> requested) {
+        Names.check("table", name);
+        Map<String, String> properties = new HashMap<>(requested);
+        String version = properties.remove(TableProperties.FORMAT_VERSION);
+        if (version != null) {
+            checkFormatVersion(version);
+        }
+        String key = properties.remove(ServedProperties.KEY);
+        List<String> keyNames = key == null
+                ? IcebergSchemas.identifierNames(schema)
+                : Arrays.stream(key.split(",")).map(String::strip).toList();
+        TableHeader header = new TableHeader(
+                id,
+                name,
+                schemaOf(IcebergSchemas.columnsOf(schema), keyNames, reservedIds),
+                retention(properties.remove(ServedProperties.RETAIN_SECONDS)),
+                false);
+        return header.withProperties(TreePMap.from(ServedProperties.storable(header, properties))
+                .plusAll(IcebergSchemas.commentsOf(schema)));
+    }
+
+    /** Checks the columns by the rules of every table. */
+    static Schema schemaOf(List<Column> columns, List<String> key, int reservedIds) {
+        Schema checked = Schemas.create(
+                columns.stream()
+                        .map(column ->
+                                new ColumnDefinition(column.name(), Types.name(column.type()), column.required()))
+                        .toList(),
+                key);
+        Schema keyless = new Schema(
+                columns.stream()
+                        .map(column -> new Column(
+                                column.id(),
+                                column.name(),
+                                column.type(),
+                                checked.column(column.name()).required()))
+                        .toList(),
+                List.of());
+        return new Schema(
+                keyless.columns(),
+                key.stream().map(name -> keyless.column(name).id()).toList(),
+                reservedIds);
+    }
+
+    static org.apache.iceberg.Schema withFreshIds(org.apache.iceberg.Schema schema) {
+        return TypeUtil.assignIncreasingFreshIds(schema);
+    }
+
+    static void checkFormatVersion(String version) {
+        if (!version.equals(String.valueOf(Manifest.FORMAT_VERSION))) {
+            throw ErrorCode.INVALID.error("Cannot use format version " + version + ": tables are served as version "
+                    + Manifest.FORMAT_VERSION);
+        }
+    }
+
+    private static Retention retention(@Nullable String seconds) {
+        return seconds == null
+                ? Retention.DEFAULT
+                : Retention.DEFAULT.withInstantSeconds((Long) Values.parse(Type.Primitive.LONG, seconds));
+    }
+}
