@@ -1,0 +1,177 @@
+package io.tidemark.engine.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.job.Garbage;
+import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.worker.Worker;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two servers and a worker on real threads, which the simulation's one-at-a-time threads cannot stand in for. */
+class ServerTest {
+    private static final Settings TINY = Settings.DEFAULT.with(Map.of(
+            "task_rows",
+            "300",
+            "segment_rows",
+            "1500",
+            "small_run_rows",
+            "200",
+            "checkpoint_slots",
+            "10",
+            "upkeep_millis",
+            "500"));
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final Map<String, Server> reachable = new ConcurrentHashMap<>();
+    private final Map<Long, String> model = new HashMap<>();
+    private final Random random = new Random(1);
+    private final Server first = startServer("first");
+    private final Server second = startServer("second");
+    private final Worker worker = new Worker(context(), "worker", 2);
+
+    @BeforeEach
+    void createTable() {
+        worker.start();
+        Schema schema = Schemas.create(
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("postcode", "string", false)),
+                List.of("id"));
+        first.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+        for (int i = 0; i < 40; i++) {
+            write(first, true);
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        worker.close();
+        reachable.values().forEach(Server::close);
+        scheduler.close();
+    }
+
+    @Test
+    void buildsUnderStragglersAndSurvivesTheSequencer() {
+        long before = second.table("t").instant();
+        Map<Long, String> modelBefore = new HashMap<>(model);
+        second.execute("t", new CreateIndex(new IndexPlanned("a", "by_postcode", List.of("postcode"), null, 2000)));
+        second.execute("t", new CreateIndex(new IndexPlanned("b", "by_id", List.of("id"), null, 0)));
+        assertThatThrownBy(() -> lookup(first, ReadOptions.LATEST)).hasMessageContaining("by_postcode");
+
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").index("by_postcode").rowsDone() > 0);
+        reachable.remove(first.table("t").leader().url()).close();
+        Server survivor = reachable.values().iterator().next();
+        await().atMost(PATIENCE).pollInterval(Duration.ofMillis(10)).until(() -> {
+            write(survivor, random.nextBoolean());
+            return survivor.table("t").indexes().values().stream().allMatch(Index::ready);
+        });
+
+        assertThat(survivor.index("t", "by_postcode").lockTimes().finalMillis()).isPositive();
+        assertThat(lookup(survivor, ReadOptions.LATEST.withAt(before))).isEqualTo(modelBefore);
+        assertThat(lookup(survivor, ReadOptions.LATEST)).isEqualTo(model);
+        assertThat(survivor.reader("t").verify("by_id", null).exact()).isTrue();
+    }
+
+    @Test
+    void upkeepLeavesOnlyWhatTheTableNames() {
+        first.execute("t", new CreateIndex(new IndexPlanned("a", "by_postcode", List.of("postcode"), null, 0)));
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").index("by_postcode").ready());
+        second.execute("t", new Compact(true));
+        second.execute("t", new Clean(0L, true));
+
+        TableState state = first.table("t");
+        assertThat(state.files().stored().rows()).isEqualTo(model.size());
+        assertThat(store.list(state.paths().root(), Integer.MAX_VALUE).stream().map(ObjectInfo::location))
+                .hasSameElementsAs(Garbage.namedBy(state).toList());
+        assertThat(lookup(startServer("third"), ReadOptions.LATEST)).isEqualTo(model);
+    }
+
+    @Test
+    void aDroppedTableFreesItsNameAndItsObjects() {
+        TableState old = first.table("t");
+        second.execute("t", new DropTable());
+        assertThat(first.tableNames()).isEmpty();
+        first.createTable(new TableDefinition("t", old.schema(), Retention.DEFAULT));
+        assertThat(second.table("t").id()).isNotEqualTo(old.id());
+        assertThat(store.list(old.paths().uploads(), 1)).isEmpty();
+    }
+
+    private void write(Server server, boolean aware) {
+        TableSpec spec = server.table("t").spec();
+        List<Object[]> rows = Stream.generate(() -> new Object[] {random.nextLong(3000), "P" + random.nextInt(50)})
+                .limit(100)
+                .toList();
+        TableSpec seen = aware ? spec : new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of());
+        String part = new PartWriter(store, scheduler).write(seen, PartKind.ROWS, rows.iterator());
+        server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true));
+        rows.forEach(row -> model.put((Long) row[0], (String) row[1]));
+    }
+
+    private static Map<Long, String> lookup(Server server, ReadOptions options) {
+        Map<Long, String> rows = new HashMap<>();
+        try (Answer answer = server.reader("t")
+                .lookup("by_postcode", columns -> new Condition.Prefix(new Object[] {"P"}), options)) {
+            answer.forEachRemaining(
+                    row -> assertThat(rows.put((Long) row[0], (String) row[1])).isNull());
+            assertThat(answer.stats().indexReads()).isPositive();
+        }
+        return rows;
+    }
+
+    private Server startServer(String url) {
+        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()));
+        reachable.put(url, server);
+        server.start();
+        return server;
+    }
+
+    private NodeContext context() {
+        Transport direct = (url, message, timeout) -> Optional.ofNullable(reachable.get(url))
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
+                .handle(message);
+        return new NodeContext(
+                scheduler, store, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), TINY);
+    }
+}
