@@ -14,13 +14,13 @@ final class Ceilings {
 
     private Ceilings() {}
 
-    /** Returns whether the value needed no rounding. */
+    /** Returns whether the column can hold the value as it is. */
     static boolean put(KeyBuffer key, Type type, Object value, boolean last) {
         Values.checkClass(type, value);
         if (type instanceof Type.Decimal decimal) {
             BigDecimal ceiling = ceiling(decimal, (BigDecimal) value);
             key.putUnscaled(decimal, ceiling.unscaledValue(), last);
-            return ceiling.compareTo((BigDecimal) value) == 0;
+            return ceiling.compareTo((BigDecimal) value) == 0 && ceiling.precision() <= decimal.precision();
         }
         if (value instanceof LocalDateTime time) {
             LocalDateTime ceiling = time.plusNanos(Math.floorMod(-time.getNano(), NANOS_PER_MICRO));

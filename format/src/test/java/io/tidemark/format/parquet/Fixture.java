@@ -1,0 +1,162 @@
+package io.tidemark.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.MemoryStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+
+/** A store in memory, and the checks that the Parquet tests share. */
+final class Fixture {
+    static final Scheduler SCHEDULER = new SystemScheduler();
+
+    final MemoryStore store = new MemoryStore();
+    final ParquetFiles files = withEmptyCache();
+
+    ParquetFiles withEmptyCache() {
+        return new ParquetFiles(store, SCHEDULER, new ReadCache(SCHEDULER, 16 << 20));
+    }
+
+    static Schema schema(String... namesAndTypes) {
+        return Schemas.create(
+                Arrays.stream(namesAndTypes)
+                        .map(text -> text.split(" "))
+                        .map(words -> new ColumnDefinition(words[0], words[1], words.length > 2))
+                        .toList(),
+                List.of());
+    }
+
+    Schema schemaOf(String location) {
+        return Schemas.create(files.columnsOf(location), List.of());
+    }
+
+    ParquetSource write(String location, List<Column> columns, List<Object[]> rows) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(columns, out);
+        rows.forEach(writer::write);
+        ParquetSource source = writer.finish(location);
+        store.put(location, out.toByteArray());
+        return source;
+    }
+
+    /** Has parquet-java write the file, and stores it under its own name. */
+    void writeForeign(
+            Path file,
+            String fields,
+            UnaryOperator<ExampleParquetWriter.Builder> options,
+            int rows,
+            BiConsumer<Group, Integer> fill)
+            throws IOException {
+        MessageType type = MessageTypeParser.parseMessageType("message m {" + fields + "}");
+        Files.deleteIfExists(file);
+        try (var writer = options.apply(
+                        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(type))
+                .build()) {
+            for (int i = 0; i < rows; i++) {
+                Group group = new SimpleGroup(type);
+                fill.accept(group, i);
+                writer.write(group);
+            }
+        }
+        store.put(file.getFileName().toString(), Files.readAllBytes(file));
+    }
+
+    List<Object[]> reference(String location, Path folder) throws IOException {
+        return Reference.read(Files.write(folder.resolve("reference.parquet"), store.get(location)));
+    }
+
+    /** Scans, fetches and key scans must all give these rows. */
+    void assertReads(ParquetSource source, List<Column> columns, List<Object[]> expected, Random random) {
+        assertThat(source.rows()).isEqualTo(expected.size());
+        ParquetReader reader = files.open(source);
+        assertRows(scan(reader, columns), expected);
+        for (int oneIn : new int[] {1, 7, Math.max(1, expected.size() / 2), Math.max(1, expected.size() / 2)}) {
+            int[] positions = IntStream.range(0, expected.size())
+                    .filter(i -> random.nextInt(oneIn) == 0)
+                    .toArray();
+            assertRows(
+                    reader.fetch(columns, positions),
+                    Arrays.stream(positions).mapToObj(expected::get).toList());
+        }
+        List<Column> flat = new ArrayList<>(
+                columns.stream().filter(column -> !column.type().nested()).toList());
+        Collections.shuffle(flat, random);
+        for (int i = 0; i < flat.size(); i++) {
+            for (List<Column> key : List.of(flat.subList(i, i + 1), flat.subList(i, Math.min(flat.size(), i + 3)))) {
+                KeyBatchBuilder builder = new KeyBatchBuilder(columns, key);
+                expected.forEach(builder::add);
+                assertThat(keys(reader, key)).as("keys of %s", key).isEqualTo(hex(builder.batch()));
+            }
+        }
+    }
+
+    static List<Object[]> scan(ParquetReader reader, List<Column> columns) {
+        List<Object[]> rows = new ArrayList<>();
+        reader.rows(columns).forEachRemaining(rows::add);
+        return rows;
+    }
+
+    static List<String> keys(ParquetReader reader, List<Column> columns) {
+        List<String> keys = new ArrayList<>();
+        reader.readKeys(columns, batch -> keys.addAll(hex(batch)));
+        return keys;
+    }
+
+    static void assertRows(List<Object[]> actual, List<Object[]> expected) {
+        assertThat(actual).hasSameSizeAs(expected);
+        for (int i = 0; i < actual.size(); i++) {
+            assertThat(comparable(actual.get(i))).as("row %d", i).isEqualTo(comparable(expected.get(i)));
+        }
+    }
+
+    /** Gives arrays equality by content, and maps equality in order. */
+    static Object comparable(Object value) {
+        if (value instanceof Object[] row) {
+            return comparable(Arrays.asList(row));
+        }
+        if (value instanceof List<?> list) {
+            return list.stream().map(Fixture::comparable).toList();
+        }
+        if (value instanceof Map<?, ?> map) {
+            return Optional.of(map.entrySet().stream()
+                    .map(entry -> comparable(Arrays.asList(entry.getKey(), entry.getValue())))
+                    .toList());
+        }
+        return value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
+    }
+
+    private static List<String> hex(KeyBatch batch) {
+        return IntStream.range(0, batch.count())
+                .mapToObj(i -> HexFormat.of().formatHex(batch.bytes(), batch.offsets()[i], batch.offsets()[i + 1]))
+                .toList();
+    }
+}
