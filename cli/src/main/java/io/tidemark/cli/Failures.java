@@ -1,19 +1,20 @@
 package io.tidemark.cli;
 
-import java.util.stream.Collectors;
-import java.net.ConnectException;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.cli.common.ExitCode;
-import java.io.IOException;
-import io.tidemark.client.http.Json;
 import io.tidemark.cli.common.Terminal;
-import io.tidemark.core.TidemarkException;
-import java.io.UncheckedIOException;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
+
 /** Turns a failure into a message on standard error, and an exit status. */
 record Failures(Terminal terminal, boolean json)
         implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
@@ -24,7 +25,8 @@ record Failures(Terminal terminal, boolean json)
         if (json) {
             return status;
         }
-        if (!UnmatchedArgumentException.printSuggestions(failure, command.getErr()) && !command.getSubcommands().isEmpty()) {
+        if (!UnmatchedArgumentException.printSuggestions(failure, command.getErr())
+                && !command.getSubcommands().isEmpty()) {
             command.usage(command.getErr());
         } else {
             terminal.err().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
@@ -48,20 +50,29 @@ record Failures(Terminal terminal, boolean json)
     }
 
     private int report(ErrorCode code, String message) {
-        terminal.err().println(json
-                ? Json.object().put("error", code.wireName()).put("message", message).toString()
-                : "tidemark: " + message.lines().map(Words::printable).collect(Collectors.joining("\n")));
+        terminal.err()
+                .println(
+                        json
+                                ? Json.object()
+                                        .put("error", code.wireName())
+                                        .put("message", message)
+                                        .toString()
+                                : "tidemark: "
+                                        + message.lines().map(Words::printable).collect(Collectors.joining("\n")));
         return ExitCode.of(code);
     }
 
     private String hintFor(TidemarkException failure) {
         String hint = switch (failure.code()) {
             case NOT_FOUND -> "'tidemark table list' and 'tidemark index list TABLE' show what there is.";
-            case NOT_READY -> "'tidemark index status TABLE INDEX --wait' follows a build. Drop a failed index to build it again.";
-            case UNAUTHORIZED -> "Pass the token with --token-file or TIDEMARK_TOKEN, and a private certificate with --ca-cert.";
-            case UNAVAILABLE -> failure.getCause() instanceof ConnectException
-                    ? "Check that the cluster is running: 'tidemark cluster up' starts a local one."
-                    : "";
+            case NOT_READY ->
+                "'tidemark index status TABLE INDEX --wait' follows a build. Drop a failed index to build it again.";
+            case UNAUTHORIZED ->
+                "Pass the token with --token-file or TIDEMARK_TOKEN, and a private certificate with --ca-cert.";
+            case UNAVAILABLE ->
+                failure.getCause() instanceof ConnectException
+                        ? "Check that the cluster is running: 'tidemark cluster up' starts a local one."
+                        : "";
             default -> "";
         };
         return hint.isEmpty() || json ? "" : "\n" + hint;

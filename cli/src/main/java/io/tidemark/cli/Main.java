@@ -1,25 +1,25 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.index.IndexCommand;
+import io.tidemark.cli.read.LookupCommand;
+import io.tidemark.cli.read.ScanCommand;
 import io.tidemark.cli.table.CleanCommand;
-import picocli.CommandLine.Command;
 import io.tidemark.cli.table.CompactCommand;
+import io.tidemark.cli.table.TableCommand;
+import io.tidemark.cli.table.TimelineCommand;
 import io.tidemark.cli.write.DeleteCommand;
 import io.tidemark.cli.write.ImportCommand;
-import io.tidemark.cli.index.IndexCommand;
-import java.util.List;
-import io.tidemark.cli.read.LookupCommand;
-import java.io.PrintWriter;
-import io.tidemark.cli.read.ScanCommand;
-import java.nio.charset.StandardCharsets;
-import io.tidemark.cli.table.TableCommand;
-import io.tidemark.cli.common.Terminal;
-import io.tidemark.cli.table.TimelineCommand;
 import io.tidemark.cli.write.WriteCommand;
+import io.tidemark.node.NodeCommand;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
+
 /** The entry point. A command reports a failure by throwing {@link TidemarkException}. */
 @Command(
         name = "tidemark",
@@ -29,6 +29,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         usageHelpWidth = 100,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
             TableCommand.class,
             ImportCommand.class,
             WriteCommand.class,

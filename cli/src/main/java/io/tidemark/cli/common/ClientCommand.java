@@ -1,16 +1,17 @@
 package io.tidemark.cli.common;
 
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import java.util.function.Function;
-import java.io.IOException;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import io.tidemark.client.TidemarkClient;
-import picocli.CommandLine.Model.CommandSpec;
+
 /** A command that talks to a running cluster. */
 @Command(sortOptions = false, abbreviateSynopsis = true, footerHeading = "%nExamples:%n")
 public abstract class ClientCommand implements Callable<Integer> {

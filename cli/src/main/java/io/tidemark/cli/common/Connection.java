@@ -1,44 +1,63 @@
 package io.tidemark.cli.common;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.time.Duration;
-import io.tidemark.core.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.tidemark.client.http.Json;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.stream.Stream;
-import io.tidemark.client.TidemarkClient;
-import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** The options that say which cluster to use. */
 public final class Connection {
     private static final String DEFAULT_DIR = ".tidemark";
     private static final String CLUSTER_FILE = "cluster.json";
 
-    @Option(names = "--server", paramLabel = "URL", split = ",", description = "The servers. Default: $TIDEMARK_SERVER, or else the local cluster.")
+    @Option(
+            names = "--server",
+            paramLabel = "URL",
+            split = ",",
+            description = "The servers. Default: $TIDEMARK_SERVER, or else the local cluster.")
     private List<URI> servers = new ArrayList<>();
 
-    @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder. Default: $TIDEMARK_DIR, or else the nearest .tidemark.")
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "The local cluster's folder. Default: $TIDEMARK_DIR, or else the nearest .tidemark.")
     private @Nullable Path dir;
 
-    @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the cluster's token. Default: the token in $TIDEMARK_TOKEN.")
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "Holds the cluster's token. Default: the token in $TIDEMARK_TOKEN.")
     private @Nullable Path tokenFile;
 
-    @Option(names = "--ca-cert", paramLabel = "PEM", description = "Trust these certificates. Default: $TIDEMARK_CA_CERT.")
+    @Option(
+            names = "--ca-cert",
+            paramLabel = "PEM",
+            description = "Trust these certificates. Default: $TIDEMARK_CA_CERT.")
     private @Nullable Path certificates;
 
-    @Option(names = "--patience", paramLabel = "TIME", converter = Durations.class, description = "How long to retry while no server answers. Default: 30s.")
+    @Option(
+            names = "--patience",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description = "How long to retry while no server answers. Default: 30s.")
     private Duration patience = Duration.ofSeconds(30);
 
     public TidemarkClient.Builder builder(Terminal terminal) {
-        TidemarkClient.Builder builder = TidemarkClient.builder(servers(terminal)).token(token(terminal)).patience(patience);
+        TidemarkClient.Builder builder =
+                TidemarkClient.builder(servers(terminal)).token(token(terminal)).patience(patience);
         Optional.ofNullable(certificates)
                 .or(() -> terminal.variable("TIDEMARK_CA_CERT").map(Path::of))
                 .ifPresent(file -> builder.trust(terminal.folder().resolve(file)));
@@ -47,7 +66,8 @@ public final class Connection {
 
     /** Whether the cluster is one that {@code cluster up} started on this machine. */
     public boolean local(Terminal terminal) {
-        return servers.isEmpty() && (dir != null || terminal.variable("TIDEMARK_SERVER").isEmpty());
+        return servers.isEmpty()
+                && (dir != null || terminal.variable("TIDEMARK_SERVER").isEmpty());
     }
 
     private List<URI> servers(Terminal terminal) {
@@ -59,9 +79,12 @@ public final class Connection {
         }
         String listed = terminal.variable("TIDEMARK_SERVER").orElseThrow();
         try {
-            return Arrays.stream(listed.strip().split("[,\\s]+")).map(URI::create).toList();
+            return Arrays.stream(listed.strip().split("[,\\s]+"))
+                    .map(URI::create)
+                    .toList();
         } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID.error("Invalid TIDEMARK_SERVER '" + listed + "'. List URLs with commas between them.", e);
+            throw ErrorCode.INVALID.error(
+                    "Invalid TIDEMARK_SERVER '" + listed + "'. List URLs with commas between them.", e);
         }
     }
 
@@ -73,21 +96,27 @@ public final class Connection {
                         .map(folder -> folder.resolve(DEFAULT_DIR))
                         .filter(folder -> Files.exists(folder.resolve(CLUSTER_FILE)))
                         .findFirst())
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(
-                        "Cannot find a cluster. Start one with 'tidemark cluster up', or name one with --dir or --server."));
+                .orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error(
+                                "Cannot find a cluster. Start one with 'tidemark cluster up', or name one with --dir or --server."));
     }
 
     private static List<URI> localServers(Path dir) {
         String start = "Start it with 'tidemark cluster up --dir " + dir + "'.";
         List<JsonNode> servers;
         try {
-            servers = Json.MAPPER.readTree(dir.resolve(CLUSTER_FILE).toFile()).path("nodes").valueStream()
+            servers = Json.MAPPER
+                    .readTree(dir.resolve(CLUSTER_FILE).toFile())
+                    .path("nodes")
+                    .valueStream()
                     .filter(node -> node.path("role").asText().equals("server"))
                     .toList();
         } catch (IOException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot read a cluster from " + dir + ". " + start, e);
         }
-        return servers.stream().map(node -> URI.create(node.path("url").asText())).toList();
+        return servers.stream()
+                .map(node -> URI.create(node.path("url").asText()))
+                .toList();
     }
 
     private @Nullable String token(Terminal terminal) {

@@ -1,6 +1,7 @@
 package io.tidemark.cli.common;
 
 import io.tidemark.core.ErrorCode;
+
 /** The statuses that commands exit with. */
 public final class ExitCode {
     public static final int OK = 0;

@@ -1,10 +1,11 @@
 package io.tidemark.cli.common;
 
-import java.util.Arrays;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.text.MediaType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import io.tidemark.format.text.MediaType;
+
 /** The formats of files, as options and file names spell them. */
 public enum FileFormat {
     CSV(MediaType.CSV, ".csv", ".tsv", ".txt"),

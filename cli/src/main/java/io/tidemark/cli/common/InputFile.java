@@ -1,30 +1,31 @@
 package io.tidemark.cli.common;
-import io.tidemark.format.parquet.ParquetFiles;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.text.ColumnGuesser;
 import io.tidemark.format.text.CsvOptions;
-import io.tidemark.core.ErrorCode;
-import java.nio.file.Files;
-import io.tidemark.store.FolderStore;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Iterator;
-import java.util.List;
 import io.tidemark.format.text.Lookahead;
 import io.tidemark.format.text.MediaType;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
-import java.nio.file.Path;
-import io.tidemark.core.ReadCache;
 import io.tidemark.format.text.RowInput;
-import io.tidemark.core.Scheduler;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import java.util.function.Supplier;
-import io.tidemark.core.TidemarkException;
-import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
 /** A user's file of rows, or standard input. Errors name it. */
 public record InputFile(Terminal terminal, String name, MediaType type, CsvOptions csv) {
     public static final String STANDARD_INPUT = "-";
@@ -50,8 +51,9 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
             return naming(() -> switch (type) {
                 case CSV -> ColumnGuesser.ofCsv(input, csv.charset());
                 case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input);
-                case PARQUET -> new ParquetFiles(localFiles(), scheduler, new ReadCache(scheduler, 0))
-                        .columnsOf(path().toUri().toString());
+                case PARQUET ->
+                    new ParquetFiles(localFiles(), scheduler, new ReadCache(scheduler, 0))
+                            .columnsOf(path().toUri().toString());
             });
         } finally {
             close(input);

@@ -1,20 +1,30 @@
 package io.tidemark.cli.common;
 
-import java.nio.charset.Charset;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import java.nio.charset.StandardCharsets;
+
 /** The options that say how to read users' files. */
 public final class InputOptions {
-    @Option(names = "--format", paramLabel = "FORMAT", description = "csv, jsonl or parquet. Default: by the file's name.")
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, jsonl or parquet. Default: by the file's name.")
     private @Nullable FileFormat format;
 
-    @Option(names = "--charset", paramLabel = "NAME", description = "Of CSV, such as windows-1252 or utf-16. Default: utf-8.")
+    @Option(
+            names = "--charset",
+            paramLabel = "NAME",
+            description = "Of CSV, such as windows-1252 or utf-16. Default: utf-8.")
     private Charset charset = StandardCharsets.UTF_8;
 
-    @Option(names = "--empty-rows", paramLabel = "skip|keep", description = "Whether a CSV row with no value is padding or a row of nulls.")
+    @Option(
+            names = "--empty-rows",
+            paramLabel = "skip|keep",
+            description = "Whether a CSV row with no value is padding or a row of nulls.")
     private CsvOptions.EmptyRows emptyRows = CsvOptions.EmptyRows.AUTO;
 
     @Option(names = "--raw-text", description = "In CSV, keep an apostrophe that stands before = + - or @.")

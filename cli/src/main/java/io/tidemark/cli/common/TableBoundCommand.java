@@ -1,9 +1,10 @@
 package io.tidemark.cli.common;
 
-import java.io.IOException;
-import picocli.CommandLine.Parameters;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import picocli.CommandLine.Parameters;
+
 /** A command whose first argument is a table. */
 public abstract class TableBoundCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")

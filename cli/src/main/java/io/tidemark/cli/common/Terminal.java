@@ -2,14 +2,15 @@ package io.tidemark.cli.common;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
 import picocli.CommandLine.Model.CommandSpec;
+
 /**
  * Everything outside the process that a command uses, so that tests can stand in for it.
  *
@@ -17,7 +18,12 @@ import picocli.CommandLine.Model.CommandSpec;
  * @param interactive someone is watching, so lines may be redrawn
  */
 public record Terminal(
-        InputStream in, OutputStream out, PrintStream err, Map<String, String> environment, Path folder, boolean interactive) {
+        InputStream in,
+        OutputStream out,
+        PrintStream err,
+        Map<String, String> environment,
+        Path folder,
+        boolean interactive) {
     /** The root command. */
     public interface Owner {
         Terminal terminal();
@@ -38,9 +44,11 @@ public record Terminal(
         return ((Owner) command.root().userObject()).terminal();
     }
 
-    public void println(String line) { println(out, line); }
+    public void println(String line) {
+        println(out, line);
+    }
 
-public static void println(OutputStream out, String line) {
+    public static void println(OutputStream out, String line) {
         try {
             out.write((line + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {

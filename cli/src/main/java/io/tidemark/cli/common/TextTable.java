@@ -1,8 +1,9 @@
 package io.tidemark.cli.common;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
+
 /** Aligned columns for people. The first rows set the widths, so any number can follow in bounded memory. */
 public final class TextTable {
     private static final int MEASURED_ROWS = 200;

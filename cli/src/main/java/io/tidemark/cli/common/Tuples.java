@@ -1,13 +1,14 @@
 package io.tidemark.cli.common;
 
-import java.util.ArrayList;
-import io.tidemark.core.ErrorCode;
-import java.io.IOException;
-import io.tidemark.client.http.Json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A key or an index value on the command line: plain text for one column, and a JSON array for several. */
 public final class Tuples {
     private Tuples() {}

@@ -2,6 +2,7 @@ package io.tidemark.cli.common;
 
 import java.util.List;
 import java.util.Locale;
+
 /** Figures and users' text for people. */
 public final class Words {
     private static final List<String> UNITS = List.of("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB");

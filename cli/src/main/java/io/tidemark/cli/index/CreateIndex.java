@@ -1,20 +1,21 @@
 package io.tidemark.cli.index;
 
-import picocli.CommandLine.Command;
-import java.io.IOException;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.cli.common.Words;
 import io.tidemark.client.Index;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.IndexStatus;
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.run.Layout;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.tidemark.client.Table;
-import io.tidemark.cli.common.TableBoundCommand;
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.cli.common.Words;
+
 @Command(
         name = "create",
         description = "Build an index while writers go on. Ctrl-C stops only the watching, not the build.",
@@ -24,16 +25,28 @@ import io.tidemark.cli.common.Words;
             "  tidemark index create parcels id --max-rows-per-second 100000"
         })
 final class CreateIndex extends TableBoundCommand {
-    @Parameters(index = "1", arity = "1", split = ",", paramLabel = "COLUMN", description = "The columns to index. On the table's key it is the record-key index.")
+    @Parameters(
+            index = "1",
+            arity = "1",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "The columns to index. On the table's key it is the record-key index.")
     private List<String> columns;
 
     @Option(names = "--name", paramLabel = "INDEX", description = "Default: the columns' names, joined by _.")
     private @Nullable String name;
 
-    @Option(names = "--layout", paramLabel = "sorted|hash", description = "hash is smaller but finds only equal values. Default: hash on the record key, or else sorted.")
+    @Option(
+            names = "--layout",
+            paramLabel = "sorted|hash",
+            description =
+                    "hash is smaller but finds only equal values. Default: hash on the record key, or else sorted.")
     private @Nullable Layout layout;
 
-    @Option(names = "--max-rows-per-second", paramLabel = "N", description = "Limit the build's pace. 'index limit' changes it later.")
+    @Option(
+            names = "--max-rows-per-second",
+            paramLabel = "N",
+            description = "Limit the build's pace. 'index limit' changes it later.")
     private @Nullable Long maxRowsPerSecond;
 
     @Option(names = "--detach", description = "Return once the build has started.")
@@ -46,11 +59,21 @@ final class CreateIndex extends TableBoundCommand {
         Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond));
         String names = table.name() + " " + chosen;
         if (detach) {
-            report(index.status(), "Building index " + chosen + ". Watch it with: tidemark index status " + names + " --wait");
+            report(
+                    index.status(),
+                    "Building index " + chosen + ". Watch it with: tidemark index status " + names + " --wait");
             return;
         }
         IndexStatus ready = ProgressBar.watch(index, terminal());
-        report(ready, String.format(Locale.ROOT, "Index %s is ready after %.1f s: %s, %s. Try: tidemark lookup %s VALUE",
-                chosen, (System.nanoTime() - start) / 1e9, Words.count(ready.rowsTotal(), "row"), Words.bytes(ready.bytes()), names));
+        report(
+                ready,
+                String.format(
+                        Locale.ROOT,
+                        "Index %s is ready after %.1f s: %s, %s. Try: tidemark lookup %s VALUE",
+                        chosen,
+                        (System.nanoTime() - start) / 1e9,
+                        Words.count(ready.rowsTotal(), "row"),
+                        Words.bytes(ready.bytes()),
+                        names));
     }
 }

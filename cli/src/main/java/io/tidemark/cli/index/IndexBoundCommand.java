@@ -1,11 +1,12 @@
 package io.tidemark.cli.index;
 
-import java.io.IOException;
-import io.tidemark.client.Index;
-import picocli.CommandLine.Parameters;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.Index;
+import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import picocli.CommandLine.Parameters;
+
 /** A command whose arguments are a table and one of its indexes. */
 abstract class IndexBoundCommand extends TableBoundCommand {
     @Parameters(index = "1", paramLabel = "INDEX", description = "The index's name.")

@@ -1,12 +1,13 @@
 package io.tidemark.cli.index;
 
-import picocli.CommandLine.Command;
-import io.tidemark.core.ErrorCode;
-import java.io.IOException;
+import io.tidemark.cli.common.Words;
 import io.tidemark.client.Index;
 import io.tidemark.client.IndexStatus;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import io.tidemark.cli.common.Words;
+
 @Command(
         name = "limit",
         description = "Change a running build's rate limit.",
@@ -22,7 +23,11 @@ final class LimitIndex extends IndexBoundCommand {
         }
         IndexStatus status = index.limitRate(rate.equals("none") ? null : Long.valueOf(rate));
         Long limit = status.maxRowsPerSecond();
-        report(status, "Index " + name() + " is " + ListIndexes.state(status)
-                + (limit == null ? ", with no limit." : ", limited to " + Words.count(limit, "row") + " a second."));
+        report(
+                status,
+                "Index " + name() + " is " + ListIndexes.state(status)
+                        + (limit == null
+                                ? ", with no limit."
+                                : ", limited to " + Words.count(limit, "row") + " a second."));
     }
 }

@@ -1,17 +1,18 @@
 package io.tidemark.cli.index;
 
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import io.tidemark.client.IndexStatus;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.TextTable;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.IndexStatus;
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
 @Command(name = "list", description = "List a table's indexes.", footer = "  tidemark index list parcels")
 public final class ListIndexes extends TableBoundCommand {
     @Override
@@ -23,7 +24,12 @@ public final class ListIndexes extends TableBoundCommand {
     public static void print(Terminal terminal, List<IndexStatus> indexes) {
         TextTable table = new TextTable(terminal::println, List.of("INDEX", "COLUMNS", "LAYOUT", "STATE", "SIZE"));
         for (IndexStatus index : indexes) {
-            table.add(List.of(index.name(), String.join(",", index.columns()), index.layout().name().toLowerCase(Locale.ROOT), state(index), Words.bytes(index.bytes())));
+            table.add(List.of(
+                    index.name(),
+                    String.join(",", index.columns()),
+                    index.layout().name().toLowerCase(Locale.ROOT),
+                    state(index),
+                    Words.bytes(index.bytes())));
         }
         table.flush();
     }

@@ -1,15 +1,16 @@
 package io.tidemark.cli.index;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.time.Duration;
 import io.tidemark.cli.common.Durations;
-import io.tidemark.client.Index;
-import io.tidemark.client.IndexStatus;
-import java.util.Locale;
-import java.util.Objects;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.Index;
+import io.tidemark.client.IndexStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.Objects;
+
 /** A build's phase, pace and time left. On a terminal it is one line, redrawn; in a log, a line now and then. */
 final class ProgressBar {
     private static final int WIDTH = 20;
@@ -58,7 +59,8 @@ final class ProgressBar {
 
     private static String bar(IndexStatus status) {
         int filled = percent(status) * WIDTH / 100;
-        return String.format(Locale.ROOT, "[%s%s] %3d%%", "#".repeat(filled), ".".repeat(WIDTH - filled), percent(status));
+        return String.format(
+                Locale.ROOT, "[%s%s] %3d%%", "#".repeat(filled), ".".repeat(WIDTH - filled), percent(status));
     }
 
     /** Progress comes a task at a time, so the pace is taken between its steps. */
@@ -74,7 +76,9 @@ final class ProgressBar {
         if (rows <= 0 || left <= 0) {
             return "";
         }
-        double rate = rows * 1e9 / (samples.getLast().nanos() - samples.getFirst().nanos());
-        return ", " + Words.number(Math.round(rate)) + " rows/s, " + Durations.text(Duration.ofSeconds((long) Math.ceil(left / rate))) + " left";
+        double rate =
+                rows * 1e9 / (samples.getLast().nanos() - samples.getFirst().nanos());
+        return ", " + Words.number(Math.round(rate)) + " rows/s, "
+                + Durations.text(Duration.ofSeconds((long) Math.ceil(left / rate))) + " left";
     }
 }

@@ -1,16 +1,17 @@
 package io.tidemark.cli.index;
 
-import java.util.function.BiConsumer;
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import io.tidemark.client.Index;
-import io.tidemark.client.IndexStatus;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.tidemark.cli.common.TextTable;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.Index;
+import io.tidemark.client.IndexStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
         name = "status",
         description = "Show an index, and how far its build has come.",

@@ -1,15 +1,16 @@
 package io.tidemark.cli.read;
 
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.core.ErrorCode;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import io.tidemark.core.ErrorCode;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import io.tidemark.cli.common.Terminal;
 import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+
 /** Standard output, or a file that a failed read leaves as it was. */
 final class Destination implements Closeable {
     private static final int BUFFER_BYTES = 1 << 16;
@@ -25,12 +26,15 @@ final class Destination implements Closeable {
         // A pipe or a device cannot be replaced by renaming.
         this.pending = target == null || (Files.exists(target) && !regular)
                 ? null
-                : target.resolveSibling("." + target.getFileName() + "." + ProcessHandle.current().pid());
+                : target.resolveSibling("." + target.getFileName() + "."
+                        + ProcessHandle.current().pid());
         try {
             this.stream = new BufferedOutputStream(
-                    target == null ? terminal.out() : Files.newOutputStream(pending == null ? target : pending), BUFFER_BYTES);
+                    target == null ? terminal.out() : Files.newOutputStream(pending == null ? target : pending),
+                    BUFFER_BYTES);
         } catch (IOException e) {
-            throw ErrorCode.INVALID.error("Cannot write " + file + ". Check that its folder exists and is writable.", e);
+            throw ErrorCode.INVALID.error(
+                    "Cannot write " + file + ". Check that its folder exists and is writable.", e);
         }
     }
 

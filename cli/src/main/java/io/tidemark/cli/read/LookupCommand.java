@@ -1,21 +1,22 @@
 package io.tidemark.cli.read;
 
-import picocli.CommandLine.Command;
-import io.tidemark.client.Count;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.cli.common.FileFormat;
-import java.io.IOException;
+import io.tidemark.client.Count;
 import io.tidemark.client.Index;
-import java.util.List;
 import io.tidemark.client.Match;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import io.tidemark.client.Read;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
         name = "lookup",
         description = "Find rows through a ready index.",
@@ -37,7 +38,10 @@ public final class LookupCommand extends ReadingCommand {
     @Option(names = "--addresses", description = "Print each row's file and position in place of its columns.")
     private boolean addresses;
 
-    @Option(names = "--after", paramLabel = "PAGE", description = "Go on from where --limit stopped, at the same instant.")
+    @Option(
+            names = "--after",
+            paramLabel = "PAGE",
+            description = "Go on from where --limit stopped, at the same instant.")
     private @Nullable String after;
 
     @Option(names = "--explain", description = "Also say which runs and files were read, and why.")
@@ -52,7 +56,10 @@ public final class LookupCommand extends ReadingCommand {
             Count counted = index.count(match, read);
             report(counted, () -> {
                 terminal().println(Long.toString(counted.count()));
-                RowPrinter.explain(Objects.requireNonNullElse(counted.explain(), List.of()), counted.stats(), terminal().err());
+                RowPrinter.explain(
+                        Objects.requireNonNullElse(counted.explain(), List.of()),
+                        counted.stats(),
+                        terminal().err());
             });
         } else {
             print(() -> index.lookup(match, read), type -> index.download(match, read, type));

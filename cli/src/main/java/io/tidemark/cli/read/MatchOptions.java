@@ -1,22 +1,26 @@
 package io.tidemark.cli.read;
 
-import java.util.ArrayList;
-import io.tidemark.core.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Index;
-import java.util.List;
 import io.tidemark.client.Match;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import io.tidemark.cli.common.Terminal;
-import io.tidemark.cli.common.Tuples;
+
 /** The options that say what a lookup asks for. */
 final class MatchOptions {
-    @Parameters(index = "2..*", paramLabel = "VALUE", description = "Rows that equal any of these. On several columns, a JSON array.")
+    @Parameters(
+            index = "2..*",
+            paramLabel = "VALUE",
+            description = "Rows that equal any of these. On several columns, a JSON array.")
     private List<String> values = new ArrayList<>();
 
     @Option(names = "--values-from", paramLabel = "FILE", description = "The values, one a line.")
@@ -39,7 +43,8 @@ final class MatchOptions {
     Match match(Terminal terminal, Index index) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(terminal).stream().map(text -> value(text, index)).toList()));
+            given.add(Match.in(
+                    allValues(terminal).stream().map(text -> value(text, index)).toList()));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, index)));
@@ -61,8 +66,10 @@ final class MatchOptions {
             return values;
         }
         try {
-            String text = Files.readString(terminal.folder().resolve(valuesFile)).replaceFirst("^\uFEFF", "");
-            return Stream.concat(values.stream(), text.lines().filter(line -> !line.isEmpty())).toList();
+            String text =
+                    Files.readString(terminal.folder().resolve(valuesFile)).replaceFirst("^\uFEFF", "");
+            return Stream.concat(values.stream(), text.lines().filter(line -> !line.isEmpty()))
+                    .toList();
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot read UTF-8 text from " + valuesFile + ": " + e, e);
         }

@@ -1,24 +1,28 @@
 package io.tidemark.cli.read;
 
-import java.util.ArrayList;
-import io.tidemark.client.Download;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.cli.common.FileFormat;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.Download;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
-import java.util.function.Supplier;
-import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** A command that prints rows. */
 abstract class ReadingCommand extends TableBoundCommand {
-    @Option(names = "--at", paramLabel = "WHEN", description = "An instant, or a time such as 2027-01-05T10:00:00Z. Default: the latest.")
+    @Option(
+            names = "--at",
+            paramLabel = "WHEN",
+            description = "An instant, or a time such as 2027-01-05T10:00:00Z. Default: the latest.")
     private @Nullable String at;
 
     @Option(names = "--columns", paramLabel = "COLUMN", split = ",", description = "Only these columns.")
@@ -27,10 +31,16 @@ abstract class ReadingCommand extends TableBoundCommand {
     @Option(names = "--limit", paramLabel = "N", description = "At most this many rows.")
     private @Nullable Long limit;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "csv, jsonl, json or parquet. Default: by the name of --output, or else a table.")
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, jsonl, json or parquet. Default: by the name of --output, or else a table.")
     private @Nullable FileFormat format;
 
-    @Option(names = {"-o", "--output"}, paramLabel = "FILE", description = "Write to this file, which appears only when it is complete.")
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE",
+            description = "Write to this file, which appears only when it is complete.")
     private @Nullable Path output;
 
     @Option(names = "--raw-text", description = "In CSV, put no apostrophe before text that a spreadsheet would run.")
@@ -48,10 +58,15 @@ abstract class ReadingCommand extends TableBoundCommand {
         try (Destination destination = new Destination(terminal(), output)) {
             if (chosen == null || chosen == FileFormat.JSONL) {
                 try (Rows answer = rows.get()) {
-                    RowPrinter.print(answer, chosen != null, destination.stream(), terminal().err());
+                    RowPrinter.print(
+                            answer,
+                            chosen != null,
+                            destination.stream(),
+                            terminal().err());
                 }
             } else {
-                try (Download answer = download.apply(chosen.type().contentType() + (rawText ? "; raw-text=true" : ""))) {
+                try (Download answer =
+                        download.apply(chosen.type().contentType() + (rawText ? "; raw-text=true" : ""))) {
                     answer.transferTo(destination.stream());
                 }
             }
@@ -73,10 +88,14 @@ abstract class ReadingCommand extends TableBoundCommand {
         try {
             return when.matches("[0-9]{1,18}")
                     ? Read.latest().at(Long.parseLong(when))
-                    : Read.latest().atTime(OffsetDateTime.parse(when.replaceFirst(" ", "T")).toInstant());
+                    : Read.latest()
+                            .atTime(OffsetDateTime.parse(when.replaceFirst(" ", "T"))
+                                    .toInstant());
         } catch (DateTimeParseException e) {
-            throw ErrorCode.INVALID.error("Invalid --at '" + when
-                    + "'. Give an instant from 'tidemark timeline', or a time with its zone, such as 2027-01-05T10:00:00Z.", e);
+            throw ErrorCode.INVALID.error(
+                    "Invalid --at '" + when
+                            + "'. Give an instant from 'tidemark timeline', or a time with its zone, such as 2027-01-05T10:00:00Z.",
+                    e);
         }
     }
 }

@@ -1,22 +1,23 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.format.schema.Column;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.tidemark.format.text.JsonValues;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.format.text.MediaType;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import io.tidemark.client.ReadStats;
-import io.tidemark.format.text.RowOutput;
-import io.tidemark.client.Rows;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.TextTable;
-import io.tidemark.format.schema.Type;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.ReadStats;
+import io.tidemark.client.Rows;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.text.JsonValues;
+import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.RowOutput;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Prints an answer's rows, and notes about it apart from them. */
 final class RowPrinter {
     private RowPrinter() {}
@@ -34,8 +35,9 @@ final class RowPrinter {
     static void explain(List<String> lines, ReadStats stats, PrintStream notes) {
         if (!lines.isEmpty()) {
             lines.forEach(line -> notes.println(Words.printable(line)));
-            notes.println(Words.count(stats.indexReads(), "index read") + ", " + Words.count(stats.dataReads(), "data read") + ", "
-                    + Words.count(stats.filesScanned(), "file") + " scanned.");
+            notes.println(
+                    Words.count(stats.indexReads(), "index read") + ", " + Words.count(stats.dataReads(), "data read")
+                            + ", " + Words.count(stats.filesScanned(), "file") + " scanned.");
         }
     }
 
@@ -52,10 +54,14 @@ final class RowPrinter {
 
     private static long printTable(Rows rows, OutputStream out) {
         List<Column> columns = rows.columns();
-        TextTable table = new TextTable(line -> Terminal.println(out, line), columns.stream().map(Column::name).toList());
+        TextTable table = new TextTable(
+                line -> Terminal.println(out, line),
+                columns.stream().map(Column::name).toList());
         long count = 0;
         for (Object[] row : rows) {
-            table.add(IntStream.range(0, row.length).mapToObj(i -> cell(columns.get(i).type(), row[i])).toList());
+            table.add(IntStream.range(0, row.length)
+                    .mapToObj(i -> cell(columns.get(i).type(), row[i]))
+                    .toList());
             count++;
         }
         table.flush();

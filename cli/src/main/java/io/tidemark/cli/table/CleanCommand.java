@@ -1,26 +1,33 @@
 package io.tidemark.cli.table;
 
-import picocli.CommandLine.Command;
-import java.time.Duration;
 import io.tidemark.cli.common.Durations;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import io.tidemark.client.Table;
-import io.tidemark.cli.common.TableBoundCommand;
-import io.tidemark.client.TidemarkClient;
+
 @Command(
         name = "clean",
         description = "Delete what no retained instant needs, and wait for it. It also runs by itself.",
         footer = {"  tidemark clean parcels", "  tidemark clean parcels --retain 0s"})
 public final class CleanCommand extends TableBoundCommand {
-    @Option(names = "--retain", paramLabel = "TIME", converter = Durations.class, description = "Keep only this much history. Default: the table's retention.")
+    @Option(
+            names = "--retain",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description = "Keep only this much history. Default: the table's retention.")
     private @Nullable Duration retention;
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         long oldest = table.clean(retention);
-        report(Map.of("oldest_instant", oldest), "Cleaned " + table.name() + ". The oldest readable instant is " + oldest + ".");
+        report(
+                Map.of("oldest_instant", oldest),
+                "Cleaned " + table.name() + ". The oldest readable instant is " + oldest + ".");
     }
 }

@@ -1,13 +1,17 @@
 package io.tidemark.cli.table;
 
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import io.tidemark.client.http.Json;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.cli.common.Words;
-@Command(name = "compact", description = "Run a round of compaction now, and wait for it. It also runs by itself.", footer = "  tidemark compact parcels")
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.http.Json;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "compact",
+        description = "Run a round of compaction now, and wait for it. It also runs by itself.",
+        footer = "  tidemark compact parcels")
 public final class CompactCommand extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
@@ -15,7 +19,11 @@ public final class CompactCommand extends TableBoundCommand {
         long instant = table.compact();
         long after = table.info().files();
         report(
-                Json.object().put("instant", instant).put("files_before", before).put("files", after),
-                "Compacted " + table.name() + " from " + Words.count(before, "file") + " to " + Words.number(after) + ", at instant " + instant + ".");
+                Json.object()
+                        .put("instant", instant)
+                        .put("files_before", before)
+                        .put("files", after),
+                "Compacted " + table.name() + " from " + Words.count(before, "file") + " to " + Words.number(after)
+                        + ", at instant " + instant + ".");
     }
 }

@@ -1,23 +1,24 @@
 package io.tidemark.cli.table;
 
-import java.util.ArrayList;
-import io.tidemark.format.schema.ColumnDefinition;
-import picocli.CommandLine.Command;
-import io.tidemark.core.ErrorCode;
-import java.io.IOException;
 import io.tidemark.cli.common.InputOptions;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.format.schema.Schemas;
-import io.tidemark.core.SystemScheduler;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
         name = "create",
         description = "Create a table, from a list of columns or from a file's.",
@@ -30,11 +31,15 @@ final class CreateTable extends TableBoundCommand {
     @Parameters(
             index = "1..*",
             paramLabel = "NAME:TYPE",
-            description = "A column; with --from, it replaces the file's column of that name. Types: string, long, int, double,"
-                    + " float, boolean, date, timestamp, timestamptz, decimal(p,s), uuid, binary, list<T>, map<K,V>, struct<a:T>.")
+            description =
+                    "A column; with --from, it replaces the file's column of that name. Types: string, long, int, double,"
+                            + " float, boolean, date, timestamp, timestamptz, decimal(p,s), uuid, binary, list<T>, map<K,V>, struct<a:T>.")
     private List<String> columns = new ArrayList<>();
 
-    @Option(names = "--from", paramLabel = "FILE", description = "Take the columns from a Parquet, CSV or JSON Lines file. No rows are written.")
+    @Option(
+            names = "--from",
+            paramLabel = "FILE",
+            description = "Take the columns from a Parquet, CSV or JSON Lines file. No rows are written.")
     private @Nullable String from;
 
     @Option(names = "--required", paramLabel = "COLUMN", split = ",", description = "Columns that may not be null.")
@@ -66,8 +71,8 @@ final class CreateTable extends TableBoundCommand {
         // Refuses a name that is no column.
         Schema schema = Schemas.create(definitions, List.of());
         required.forEach(schema::column);
-        definitions.replaceAll(column ->
-                new ColumnDefinition(column.name(), column.type(), column.required() || required.contains(column.name())));
+        definitions.replaceAll(column -> new ColumnDefinition(
+                column.name(), column.type(), column.required() || required.contains(column.name())));
         TableInfo created = options.create(client, table.name(), definitions).info();
         report(created, () -> {
             terminal().println("Created table " + created.name() + ".\n");
@@ -78,7 +83,8 @@ final class CreateTable extends TableBoundCommand {
     static ColumnDefinition parse(String text) {
         String[] parts = text.split(":", 2);
         if (parts.length < 2) {
-            throw ErrorCode.INVALID.error("Invalid column '" + text + "'. Write it as NAME:TYPE, such as " + text + ":string.");
+            throw ErrorCode.INVALID.error(
+                    "Invalid column '" + text + "'. Write it as NAME:TYPE, such as " + text + ":string.");
         }
         return new ColumnDefinition(parts[0], parts[1], false);
     }

@@ -1,11 +1,12 @@
 package io.tidemark.cli.table;
 
 import io.tidemark.cli.common.ClientCommand;
-import picocli.CommandLine.Command;
+import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.client.TidemarkClient;
+import picocli.CommandLine.Command;
+
 @Command(name = "list", description = "List the tables.", footer = "  tidemark table list")
 final class ListTables extends ClientCommand {
     @Override

@@ -1,22 +1,31 @@
 package io.tidemark.cli.table;
 
-import java.util.ArrayList;
-import io.tidemark.format.schema.ColumnDefinition;
-import java.time.Duration;
 import io.tidemark.cli.common.Durations;
-import io.tidemark.core.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.ColumnDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** The options of every command that can create a table. */
 public final class NewTableOptions {
-    @Option(names = "--key", paramLabel = "COLUMN", split = ",", description = "The record key: writes then replace rows by it. Default: none, so rows are only appended.")
+    @Option(
+            names = "--key",
+            paramLabel = "COLUMN",
+            split = ",",
+            description = "The record key: writes then replace rows by it. Default: none, so rows are only appended.")
     private List<String> key = new ArrayList<>();
 
-    @Option(names = "--retain", paramLabel = "TIME", converter = Durations.class, description = "How long older instants stay readable. Default: 1h.")
+    @Option(
+            names = "--retain",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description = "How long older instants stay readable. Default: 1h.")
     private @Nullable Duration retention;
 
     public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns) {
@@ -25,7 +34,8 @@ public final class NewTableOptions {
 
     /** Refuses options that an existing table would silently ignore. */
     public void checkMatches(TableInfo table) {
-        if ((!key.isEmpty() && !key.equals(table.key())) || (retention != null && retention.toSeconds() != table.retainSeconds())) {
+        if ((!key.isEmpty() && !key.equals(table.key()))
+                || (retention != null && retention.toSeconds() != table.retainSeconds())) {
             throw ErrorCode.EXISTS.error("Table '" + table.name() + "' already exists, with the key " + table.key()
                     + " and a retention of " + Durations.text(Duration.ofSeconds(table.retainSeconds()))
                     + ". Leave out --key and --retain, or choose another name.");

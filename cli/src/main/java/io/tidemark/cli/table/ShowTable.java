@@ -1,29 +1,36 @@
 package io.tidemark.cli.table;
 
-import io.tidemark.format.schema.ColumnDefinition;
-import picocli.CommandLine.Command;
-import java.time.Duration;
 import io.tidemark.cli.common.Durations;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.cli.index.ListIndexes;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
-import io.tidemark.client.TableInfo;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.TextTable;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.cli.common.Words;
-@Command(name = "show", description = "Show a table's size, columns and indexes.", footer = "  tidemark table show parcels")
+import io.tidemark.cli.index.ListIndexes;
+import io.tidemark.client.Table;
+import io.tidemark.client.TableInfo;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.format.schema.ColumnDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "show",
+        description = "Show a table's size, columns and indexes.",
+        footer = "  tidemark table show parcels")
 final class ShowTable extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         TableInfo info = table.info();
         report(info, () -> {
-            terminal().println("Table " + info.name() + " at instant " + info.instant() + ": " + Words.count(info.storedRows(), "stored row")
-                    + " in " + Words.count(info.files(), "file") + ", " + Words.bytes(info.bytes()) + ".");
-            terminal().println("Instants are kept for " + Durations.text(Duration.ofSeconds(info.retainSeconds()))
-                    + "; the oldest is " + info.oldestInstant() + ".\n");
+            terminal()
+                    .println("Table " + info.name() + " at instant " + info.instant() + ": "
+                            + Words.count(info.storedRows(), "stored row") + " in " + Words.count(info.files(), "file")
+                            + ", " + Words.bytes(info.bytes()) + ".");
+            terminal()
+                    .println("Instants are kept for " + Durations.text(Duration.ofSeconds(info.retainSeconds()))
+                            + "; the oldest is " + info.oldestInstant() + ".\n");
             printColumns(terminal(), info);
             if (!info.indexes().isEmpty()) {
                 terminal().println("");

@@ -1,6 +1,7 @@
 package io.tidemark.cli.table;
 
 import picocli.CommandLine.Command;
+
 @Command(
         name = "table",
         description = "Create, show, change and drop tables.",

@@ -1,15 +1,19 @@
 package io.tidemark.cli.table;
 
-import picocli.CommandLine.Command;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TimelineEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import io.tidemark.client.Table;
-import io.tidemark.cli.common.TableBoundCommand;
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TimelineEvent;
-@Command(name = "timeline", description = "Show a table's latest commits and other events.", footer = "  tidemark timeline parcels --limit 5")
+
+@Command(
+        name = "timeline",
+        description = "Show a table's latest commits and other events.",
+        footer = "  tidemark timeline parcels --limit 5")
 public final class TimelineCommand extends TableBoundCommand {
     @Option(names = "--limit", paramLabel = "N", description = "How many events. Default: 20.")
     private int limit = 20;
@@ -17,9 +21,11 @@ public final class TimelineCommand extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         List<TimelineEvent> events = table.timeline(limit);
-        report(Map.of("events", events), () -> printTable(
-                List.of("INSTANT", "TIME", "KIND", "DETAIL"),
-                events,
-                event -> List.of(Long.toString(event.instant()), event.time(), event.kind(), event.detail())));
+        report(
+                Map.of("events", events),
+                () -> printTable(
+                        List.of("INSTANT", "TIME", "KIND", "DETAIL"),
+                        events,
+                        event -> List.of(Long.toString(event.instant()), event.time(), event.kind(), event.detail())));
     }
 }

@@ -1,27 +1,35 @@
 package io.tidemark.cli.write;
 
+import io.tidemark.cli.common.Tuples;
+import io.tidemark.cli.common.Words;
+import io.tidemark.client.TableWriter;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Values;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.tidemark.format.schema.Column;
-import picocli.CommandLine.Command;
-import io.tidemark.core.ErrorCode;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.tidemark.format.part.PartKind;
-import io.tidemark.client.TableWriter;
-import io.tidemark.cli.common.Tuples;
-import io.tidemark.format.schema.Values;
-import io.tidemark.cli.common.Words;
+
 @Command(
         name = "delete",
         description = "Delete rows by their record keys, in one commit. A key that is not there is no error.",
-        footer = {"  tidemark delete parcels --key p-17 --key p-18", "  tidemark delete events --key '[\"p-17\", 3]'", "  tidemark delete parcels keys.csv"})
+        footer = {
+            "  tidemark delete parcels --key p-17 --key p-18",
+            "  tidemark delete events --key '[\"p-17\", 3]'",
+            "  tidemark delete parcels keys.csv"
+        })
 public final class DeleteCommand extends UploadingCommand {
-    @Parameters(index = "1..*", paramLabel = "FILE", description = "A file of the key columns, or - for standard input.")
+    @Parameters(
+            index = "1..*",
+            paramLabel = "FILE",
+            description = "A file of the key columns, or - for standard input.")
     private List<String> files = new ArrayList<>();
 
     @Option(names = "--key", paramLabel = "VALUE", description = "One key; a JSON array for a key of several columns.")
@@ -48,7 +56,8 @@ public final class DeleteCommand extends UploadingCommand {
     private static Object[] parse(String key, List<Column> columns) {
         List<@Nullable String> texts = columns.size() == 1 ? Collections.singletonList(key) : Tuples.parse(key);
         if (texts.size() != columns.size() || texts.contains(null)) {
-            throw ErrorCode.INVALID.error("Invalid key '" + key + "': give a value for each of " + columns.stream().map(Column::name).toList());
+            throw ErrorCode.INVALID.error("Invalid key '" + key + "': give a value for each of "
+                    + columns.stream().map(Column::name).toList());
         }
         return IntStream.range(0, columns.size())
                 .mapToObj(i -> Values.parse(columns.get(i).type(), Objects.requireNonNull(texts.get(i))))

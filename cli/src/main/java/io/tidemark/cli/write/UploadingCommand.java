@@ -1,29 +1,34 @@
 package io.tidemark.cli.write;
 
-import java.util.ArrayList;
-import java.io.IOException;
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
-import io.tidemark.client.http.Json;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
-import picocli.CommandLine.Option;
-import io.tidemark.format.part.PartKind;
-import io.tidemark.store.StoreConfig;
-import io.tidemark.store.Stores;
-import java.util.stream.Stream;
-import io.tidemark.core.SystemScheduler;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.http.Json;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.StoreConfig;
+import io.tidemark.store.Stores;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** A command that uploads parts and commits them together. */
 abstract class UploadingCommand extends CommittingCommand {
     @Mixin
     private InputOptions input;
 
-    @Option(names = "--direct", negatable = true, description = "Upload straight to the store, not through a server. Default: only for a local cluster on a folder.")
+    @Option(
+            names = "--direct",
+            negatable = true,
+            description =
+                    "Upload straight to the store, not through a server. Default: only for a local cluster on a folder.")
     private @Nullable Boolean direct;
 
     private long rows;
@@ -40,11 +45,14 @@ abstract class UploadingCommand extends CommittingCommand {
             parts = upload(store == null ? table.writer() : table.writer(store));
         }
         long instant = commit(requestId -> table.commit(requestId, parts));
-        report(Json.object().put("instant", instant).put("rows", rows), summary(rows, table.name()) + " at instant " + instant + ".");
+        report(
+                Json.object().put("instant", instant).put("rows", rows),
+                summary(rows, table.name()) + " at instant " + instant + ".");
     }
 
     final List<String> uploadFiles(TableWriter writer, PartKind kind, List<String> names) {
-        List<InputFile> files = names.stream().map(name -> input.file(terminal(), name)).toList();
+        List<InputFile> files =
+                names.stream().map(name -> input.file(terminal(), name)).toList();
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {

@@ -1,17 +1,25 @@
 package io.tidemark.cli.write;
 
-import picocli.CommandLine.Command;
-import java.util.List;
-import picocli.CommandLine.Parameters;
-import io.tidemark.format.part.PartKind;
-import io.tidemark.client.TableWriter;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.TableWriter;
+import io.tidemark.format.part.PartKind;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(
         name = "write",
         description = "Append or upsert the rows of Parquet, CSV or JSON Lines files, in one commit.",
-        footer = {"  tidemark write parcels monday.csv tuesday.csv", "  producer | tidemark write parcels - --format jsonl"})
+        footer = {
+            "  tidemark write parcels monday.csv tuesday.csv",
+            "  producer | tidemark write parcels - --format jsonl"
+        })
 public final class WriteCommand extends UploadingCommand {
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "A file, or - for standard input. For one key, the last row wins.")
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "A file, or - for standard input. For one key, the last row wins.")
     private List<String> files;
 
     @Override

@@ -1,0 +1,13 @@
+package io.tidemark.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands for a cluster on this machine. */
+@Command(
+        name = "cluster",
+        description = "Start and stop a cluster of processes on this machine.",
+        subcommands = {UpCommand.class, DownCommand.class})
+public final class ClusterCommand {
+    static final String DEFAULT_DIR = "${env:TIDEMARK_DIR:-.tidemark}";
+    static final String DIR_HELP = "The cluster's folder. Default: $TIDEMARK_DIR, or else ./.tidemark.";
+}

@@ -1,0 +1,132 @@
+package io.tidemark.node;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.server.Server;
+import io.tidemark.engine.worker.Worker;
+import io.tidemark.node.api.ProcessRoutes;
+import io.tidemark.node.api.ServerApi;
+import io.tidemark.node.api.Spool;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.Route;
+import io.tidemark.node.http.Security;
+import io.tidemark.node.metrics.NodeMetrics;
+import io.tidemark.store.ClusterStore;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.StoreProbe;
+import io.tidemark.store.Stores;
+import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.DelayedStore;
+import io.tidemark.store.wrapper.HedgedStore;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: a store, the engine's server or worker or both, and HTTP in front of them. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int HEAP_SHARE_OF_REQUESTS = 4;
+
+    /** What to stop, the last started first. */
+    private final Deque<Runnable> stops = new ArrayDeque<>();
+
+    private final List<Route> routes = new ArrayList<>();
+    private String url = "";
+
+    private Node() {}
+
+    /** Returns when the node can answer. */
+    public static Node start(NodeOptions options) {
+        Node node = new Node();
+        try {
+            node.assemble(options);
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    public String url() {
+        return url;
+    }
+
+    List<Route> routes() {
+        return List.copyOf(routes);
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!stops.isEmpty()) {
+            stops.pop().run();
+        }
+    }
+
+    private void assemble(NodeOptions options) {
+        Security security = options.security();
+        Settings settings = options.settings();
+        SystemScheduler scheduler = new SystemScheduler();
+        stops.push(scheduler::close);
+        NodeMetrics metrics = new NodeMetrics();
+        stops.push(metrics::close);
+
+        long requestMemory = Runtime.getRuntime().maxMemory() / HEAP_SHARE_OF_REQUESTS;
+        HttpServer http = new HttpServer(options.address(), security, requestMemory, metrics.registry());
+        stops.push(http::close);
+        url = options.url(http.port(), security.tls().isPresent());
+        String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
+        HttpTransport transport = new HttpTransport(security);
+        stops.push(transport::close);
+
+        ClusterStore cluster = Stores.open(options.storeConfig());
+        stops.push(cluster::close);
+        StoreProbe.check(cluster, scheduler);
+        CountingStore counted =
+                new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
+        boolean remote =
+                options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
+        ObjectStore store = remote && options.role.serves() ? new HedgedStore(counted, scheduler) : counted;
+        ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
+        metrics.watch(counted, cache);
+        NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings);
+
+        routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
+        if (options.role.serves()) {
+            ImportPolicy imports = cluster.importPolicy(options.allowed());
+            Spool spool = new Spool(Optional.ofNullable(options.dir));
+            stops.push(spool::close);
+            Server server = new Server(context, url, imports);
+            stops.push(server::close);
+            server.start();
+            metrics.watch(server, url);
+            routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
+        }
+        if (options.role.works()) {
+            Worker worker = new Worker(context, name, options.slots());
+            stops.push(worker::close);
+            worker.start();
+        }
+        http.serve(routes);
+        LOG.info(
+                "{} is ready as {} at {}, on {}",
+                name,
+                String.join(" and ", options.role.names()),
+                url,
+                cluster.config().main());
+        stops.push(() -> {
+            LOG.info("{} is stopping", name);
+            http.drain();
+        });
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.node;
+
+import io.tidemark.core.TidemarkException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs a node until the process is told to stop. It has a main method so that a node starts without the whole CLI. */
+@Command(
+        name = "node",
+        description = "Run one node in the foreground. It needs only the store's address to join a cluster.",
+        sortOptions = false,
+        footer = {
+            "%nExamples:",
+            "  tidemark node --store ./store",
+            "  TIDEMARK_TOKEN=... tidemark node --store s3://lake/tidemark --role server \\",
+            "      --listen 0.0.0.0:7420 --allow s3://lake/shipments"
+        })
+public final class NodeCommand implements Callable<Integer> {
+    private static final Map<String, String> LOG_FORMAT = Map.of(
+            "defaultLogLevel", "warn",
+            "log.io.tidemark", "info",
+            "showDateTime", "true",
+            "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+            "showThreadName", "false",
+            "showShortLogName", "true");
+
+    @Mixin
+    private NodeOptions options;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new NodeCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        LOG_FORMAT.forEach(
+                (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
+        Node node;
+        try {
+            node = Node.start(options);
+        } catch (TidemarkException e) {
+            LoggerFactory.getLogger(Node.class).error("{}", e.getMessage());
+            return 1;
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+        new CountDownLatch(1).await();
+        return 0;
+    }
+}

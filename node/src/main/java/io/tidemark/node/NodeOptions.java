@@ -1,0 +1,166 @@
+package io.tidemark.node;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.Settings;
+import io.tidemark.node.http.Security;
+import io.tidemark.store.StoreConfig;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How a node runs: the options of the {@code node} command. */
+public final class NodeOptions {
+    private static final long HEAP_BYTES_PER_SLOT = 900L << 20;
+
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "URI",
+            description = "The cluster's store: a folder, or s3://bucket/prefix.")
+    private String store;
+
+    @Option(names = "--log-store", paramLabel = "URI", description = "For a new cluster: a store for the logs alone.")
+    private @Nullable String logStore;
+
+    @Option(names = "--data-store", paramLabel = "URI", description = "For a new cluster: a further store for data.")
+    private List<String> dataStores = new ArrayList<>();
+
+    @Option(names = "--allow", paramLabel = "URI", description = "A place from which files may be imported.")
+    private List<String> allowed = new ArrayList<>();
+
+    @Option(names = "--role", description = "server, worker or both. Default: both.")
+    Role role = Role.BOTH;
+
+    @Option(names = "--name", description = "Names the node in lists and logs. Default: its host and port.")
+    @Nullable
+    String name;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Default: ${DEFAULT-VALUE}. Any address but loopback needs a token. Port 0 takes a free one.")
+    private String listen = "127.0.0.1:7420";
+
+    @Option(names = "--url", description = "Where other nodes reach this one. Default: the address that it listens on.")
+    private @Nullable URI url;
+
+    @Option(
+            names = "--dir",
+            description = "A folder for scratch files, which may be emptied. Default: a temporary one.")
+    @Nullable
+    Path dir;
+
+    @Option(
+            names = "--slots",
+            description = "Tasks that a worker runs at once. Default: one a core, as the heap allows.")
+    private @Nullable Integer slots;
+
+    @Option(names = "--cache-mib", paramLabel = "MIB", description = "Memory for caches. Default: a share of the heap.")
+    private @Nullable Long cacheMib;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting of the background work.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(names = "--store-delay", description = "For benchmarks: add 30 ms (p99 150 ms) to each store request.")
+    boolean storeDelay;
+
+    @Mixin
+    private SecurityOptions security = new SecurityOptions();
+
+    private Map<String, String> environment = System.getenv();
+
+    public static NodeOptions parse(List<String> arguments) {
+        NodeOptions options = new NodeOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments.toArray(String[]::new));
+        return options;
+    }
+
+    /** Takes the token and the TLS password from these variables in place of the process's. */
+    public NodeOptions withEnvironment(Map<String, String> variables) {
+        environment = variables;
+        return this;
+    }
+
+    public static int slotsFor(int cores, long heapBytes) {
+        return Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 1, cores);
+    }
+
+    StoreConfig storeConfig() {
+        return new StoreConfig(
+                StoreConfig.address(store),
+                logStore == null ? null : StoreConfig.address(logStore),
+                addresses(dataStores));
+    }
+
+    List<URI> allowed() {
+        return addresses(allowed);
+    }
+
+    Settings settings() {
+        return Settings.DEFAULT.with(settings);
+    }
+
+    Security security() {
+        return security.load(environment);
+    }
+
+    int slots() {
+        if (slots != null && slots < 1) {
+            throw ErrorCode.INVALID.error("Invalid number of slots " + slots + ": it must be at least 1");
+        }
+        Runtime runtime = Runtime.getRuntime();
+        return Objects.requireNonNullElse(slots, slotsFor(runtime.availableProcessors(), runtime.maxMemory()));
+    }
+
+    /** A worker's heap is mostly for sorting. */
+    long cacheBytes() {
+        if (cacheMib != null && cacheMib < 0) {
+            throw ErrorCode.INVALID.error("Invalid cache size " + cacheMib + ": it cannot be negative");
+        }
+        return cacheMib != null ? cacheMib << 20 : Runtime.getRuntime().maxMemory() / (role.works() ? 8 : 3);
+    }
+
+    InetSocketAddress address() {
+        try {
+            URI parsed = new URI("http://" + listen).parseServerAuthority();
+            return new InetSocketAddress(InetAddress.getByName(parsed.getHost()), parsed.getPort());
+        } catch (URISyntaxException | UnknownHostException | IllegalArgumentException e) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid address '" + listen + "': give HOST:PORT, such as 127.0.0.1:7420", e);
+        }
+    }
+
+    String url(int port, boolean tls) {
+        String scheme = tls ? "https" : "http";
+        if (url != null) {
+            if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
+                throw ErrorCode.INVALID.error("Invalid URL '" + url + "': write it like " + scheme + "://host:" + port);
+            }
+            return url.getScheme() + "://" + url.getRawAuthority();
+        }
+        try {
+            String host = address().getAddress().isAnyLocalAddress()
+                    ? InetAddress.getLocalHost().getHostName()
+                    : listen.substring(0, listen.lastIndexOf(':'));
+            return scheme + "://" + host + ":" + port;
+        } catch (UnknownHostException e) {
+            throw ErrorCode.INVALID.error("Cannot find this machine's name. Give --url.", e);
+        }
+    }
+
+    private static List<URI> addresses(List<String> texts) {
+        return texts.stream().map(StoreConfig::address).toList();
+    }
+}

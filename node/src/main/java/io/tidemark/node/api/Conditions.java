@@ -1,0 +1,97 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.read.Condition;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.text.JsonValues;
+import io.tidemark.node.http.Fields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a lookup's condition, whose values take their types from the index's columns. */
+final class Conditions {
+    private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null");
+
+    private Conditions() {}
+
+    static Condition parse(Fields request, List<Column> columns) {
+        List<String> kinds =
+                new ArrayList<>(SIMPLE_KINDS.stream().filter(request::mentions).toList());
+        if (request.mentions("from") || request.mentions("to")) {
+            kinds.add("from/to");
+        }
+        if (kinds.size() > 1) {
+            // Generated clients send null for every field that they leave unset.
+            kinds.removeIf(kind -> Stream.of(kind.split("/"))
+                    .allMatch(field -> request.value(field).isEmpty()));
+        }
+        if (kinds.size() != 1) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid lookup: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
+        }
+        return switch (kinds.getFirst()) {
+            case "equals" -> new Condition.In(List.<Object[]>of(whole(present(request, "equals"), columns)));
+            case "in" ->
+                new Condition.In(request.array("in").stream()
+                        .map(value -> whole(value, columns))
+                        .toList());
+            case "prefix" -> new Condition.Prefix(leading(present(request, "prefix"), columns));
+            case "is_null" -> {
+                if (!request.flag("is_null")) {
+                    throw ErrorCode.INVALID.error(
+                            "Invalid is_null: it can only be true. For every value but null, give \"from\": null.");
+                }
+                yield new Condition.IsNull();
+            }
+            default ->
+                new Condition.Range(
+                        request.value("from").map(end -> leading(end, columns)).orElse(null),
+                        request.value("to").map(end -> leading(end, columns)).orElse(null));
+        };
+    }
+
+    private static JsonNode present(Fields request, String name) {
+        return request.value(name)
+                .orElseThrow(() -> ErrorCode.INVALID.error(
+                        "Invalid " + name + " null: no comparison matches null. Use \"is_null\": true."));
+    }
+
+    private static Object[] whole(JsonNode value, List<Column> columns) {
+        Object[] values = leading(value, columns);
+        if (values.length != columns.size()) {
+            throw wrongLength(value, columns);
+        }
+        return values;
+    }
+
+    /** Values for the first few columns. */
+    private static Object[] leading(JsonNode value, List<Column> columns) {
+        List<JsonNode> elements = value.isArray() ? value.valueStream().toList() : List.of(value);
+        if (elements.isEmpty() || elements.size() > columns.size()) {
+            throw wrongLength(value, columns);
+        }
+        Object[] values = new Object[elements.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = probe(columns.get(i), elements.get(i));
+        }
+        return values;
+    }
+
+    private static @Nullable Object probe(Column column, JsonNode value) {
+        if (column.type() == Type.Primitive.STRING && !value.isTextual() && !value.isNull()) {
+            throw ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + " for column '" + column.name()
+                    + "': it holds text, so put the value in quotes");
+        }
+        return JsonValues.parseProbe(column.type(), value);
+    }
+
+    private static TidemarkException wrongLength(JsonNode value, List<Column> columns) {
+        return ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + ": the index is on "
+                + columns.stream().map(Column::name).toList() + ", so give an array with a value for each");
+    }
+}

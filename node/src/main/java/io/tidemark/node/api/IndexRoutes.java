@@ -1,0 +1,91 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.command.AbortIndex;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropIndex;
+import io.tidemark.engine.command.LimitIndex;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.run.Layout;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+
+/** Indexes and their builds. */
+record IndexRoutes(Server server, Scheduler scheduler) {
+    private static final String RATE = "max_rows_per_second";
+    private static final long NO_LIMIT = 0;
+
+    List<Route> routes() {
+        return List.of(
+                Route.json("GET", Paths.INDEXES, Lane.CONTROL, this::list),
+                Route.json("POST", Paths.INDEXES, Lane.CONTROL, this::create),
+                Route.json("GET", Paths.INDEX, Lane.CONTROL, exchange -> view(exchange, Paths.index(exchange))),
+                Route.json("DELETE", Paths.INDEX, Lane.CONTROL, this::drop),
+                Route.json("POST", Paths.INDEX + "/abort", Lane.CONTROL, this::abort),
+                Route.json("POST", Paths.INDEX + "/limit", Lane.CONTROL, this::limit));
+    }
+
+    private Object list(Exchange exchange) {
+        return Map.of("indexes", Views.indexes(server.table(Paths.table(exchange))));
+    }
+
+    private Object create(Exchange exchange) {
+        Fields request = exchange.fields("name", "columns", "layout", RATE);
+        IndexPlanned plan = new IndexPlanned(
+                scheduler.uniqueName(),
+                request.text("name"),
+                request.texts("columns"),
+                request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
+                request.integer(RATE, 1).orElse(NO_LIMIT));
+        server.execute(server.table(Paths.table(exchange)).name(), new CreateIndex(plan));
+        return view(exchange, plan.name());
+    }
+
+    private Object drop(Exchange exchange) {
+        TableState table = server.table(Paths.table(exchange));
+        Index index = table.index(Paths.index(exchange));
+        server.execute(table.name(), new DropIndex(index.id()));
+        return Views.index(index);
+    }
+
+    private Object abort(Exchange exchange) {
+        exchange.fields();
+        server.execute(Paths.table(exchange), new AbortIndex(id(exchange)));
+        return view(exchange, Paths.index(exchange));
+    }
+
+    private Object limit(Exchange exchange) {
+        Fields request = exchange.fields(RATE);
+        if (!request.mentions(RATE)) {
+            throw ErrorCode.INVALID.error("Missing field '" + RATE + "'. To lift the limit, give null.");
+        }
+        server.execute(
+                Paths.table(exchange),
+                new LimitIndex(id(exchange), request.integer(RATE, 1).orElse(NO_LIMIT)));
+        return view(exchange, Paths.index(exchange));
+    }
+
+    private long id(Exchange exchange) {
+        return server.table(Paths.table(exchange)).index(Paths.index(exchange)).id();
+    }
+
+    private Object view(Exchange exchange, String name) {
+        return Views.index(server.index(Paths.table(exchange), name));
+    }
+
+    private static Layout layout(String name) {
+        return switch (name) {
+            case "sorted" -> Layout.SORTED;
+            case "hash" -> Layout.HASH;
+            default -> throw ErrorCode.INVALID.error("Invalid layout '" + name + "': use sorted or hash");
+        };
+    }
+}

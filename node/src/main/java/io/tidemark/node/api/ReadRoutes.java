@@ -1,0 +1,143 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.read.Count;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.read.Verification;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import io.tidemark.format.text.MediaType;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Scans, lookups, and the check of one against the other. */
+public final class ReadRoutes {
+    private final Server server;
+
+    public ReadRoutes(Server server) {
+        this.server = server;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
+                        .withQuery("at", "at_time", "columns", "limit", "after"),
+                Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup),
+                Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
+    }
+
+    private void scan(Exchange exchange) throws IOException {
+        RowReply reply = new RowReply(exchange);
+        ReadOptions options = options(
+                instant(exchange, exchange.queryInteger("at"), exchange.query("at_time")),
+                exchange.query("columns").map(names -> List.of(names.split(",", -1))),
+                exchange.queryInteger("limit"),
+                exchange.query("after"));
+        try (Answer answer = server.reader(Paths.table(exchange)).scan(options)) {
+            reply.send(answer, false, false);
+        }
+    }
+
+    private void lookup(Exchange exchange) throws IOException {
+        Fields request = exchange.fields(
+                "equals",
+                "in",
+                "prefix",
+                "from",
+                "to",
+                "is_null",
+                "at",
+                "at_time",
+                "columns",
+                "limit",
+                "after",
+                "count",
+                "addresses",
+                "explain");
+        RowReply reply = new RowReply(exchange);
+        ReadOptions options = options(
+                instant(exchange, request.integer("at", 0), request.optionalText("at_time")),
+                request.optionalTexts("columns"),
+                request.integer("limit", 0),
+                request.optionalText("after"));
+        boolean explain = request.flag("explain");
+        if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
+            throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");
+        }
+        if (request.flag("addresses")) {
+            refuseTogether(request, "addresses", "columns");
+            options = options.withAddresses();
+        }
+        if (explain) {
+            options = options.withExplain();
+        }
+        TableReader reader = server.reader(Paths.table(exchange));
+        Function<List<Column>, Condition> condition = columns -> Conditions.parse(request, columns);
+        if (request.flag("count")) {
+            refuseTogether(request, "count", "columns", "after");
+            Count count = reader.count(Paths.index(exchange), condition, options);
+            ObjectNode view = Json.object()
+                    .put("instant", count.instant())
+                    .put("count", count.count())
+                    .putPOJO("stats", count.stats());
+            exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
+            exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
+            return;
+        }
+        try (Answer answer = reader.lookup(Paths.index(exchange), condition, options)) {
+            reply.send(answer, true, explain);
+        }
+    }
+
+    private Verification verify(Exchange exchange) {
+        Long at = exchange.fields("at").integer("at", 0).orElse(null);
+        return server.reader(Paths.table(exchange)).verify(Paths.index(exchange), at);
+    }
+
+    private static ReadOptions options(
+            Optional<Long> at, Optional<List<String>> columns, Optional<Long> limit, Optional<String> after) {
+        ReadOptions options = at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST);
+        options = columns.map(options::withColumns).orElse(options);
+        options = limit.map(options::withLimit).orElse(options);
+        return after.map(options::withAfter).orElse(options);
+    }
+
+    private Optional<Long> instant(Exchange exchange, Optional<Long> at, Optional<String> time) {
+        if (time.isEmpty()) {
+            return at;
+        }
+        if (at.isPresent()) {
+            throw ErrorCode.INVALID.error("Invalid request: give at or at_time, not both");
+        }
+        Instant moment = (Instant) Values.parse(Type.Primitive.TIMESTAMPTZ, time.get());
+        TableState table = server.table(Paths.table(exchange));
+        long found = table.instantAt(moment.toEpochMilli())
+                .orElseThrow(() -> ErrorCode.EXPIRED.error(
+                        "Table '" + table.name() + "' retains no instant from " + moment + " or before"));
+        // No rows change between one event and the next, so the oldest instant stands in for the last event before it.
+        return Optional.of(Math.max(found, table.horizon()));
+    }
+
+    private static void refuseTogether(Fields request, String given, String... others) {
+        for (String other : others) {
+            if (request.value(other).isPresent()) {
+                throw ErrorCode.INVALID.error("Invalid lookup: " + given + " does not go with " + other);
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.read.Answer;
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.RowOutput;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Streams an answer in the format that the client accepts. */
+final class RowReply {
+    static final String INSTANT_HEADER = "Tidemark-Instant";
+    /** How long a lookup's rows may wait for more to share their packet. */
+    private static final long HOLD_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final Exchange exchange;
+    private final MediaType format;
+    private final CsvOptions csv;
+
+    RowReply(Exchange exchange) {
+        this.exchange = exchange;
+        String chosen = negotiate(exchange.accepted());
+        this.format = MediaType.ofContentType(chosen);
+        this.csv = CsvOptions.ofHeader(chosen);
+    }
+
+    MediaType format() {
+        return format;
+    }
+
+    /** With {@code prompt}, the rows of a slow answer go out as they come, not when a buffer is full. */
+    void send(Answer answer, boolean prompt, boolean explain) throws IOException {
+        exchange.setHeader(INSTANT_HEADER, Long.toString(answer.instant()));
+        RowOutput output =
+                RowOutput.open(format, exchange.stream(format.contentType()), answer.columns(), answer.instant(), csv);
+        long heldSince = System.nanoTime();
+        Object[] row = answer.hasNext() ? answer.next() : null;
+        while (row != null) {
+            output.write(row);
+            row = answer.hasNext() ? answer.next() : null;
+            if (prompt && row != null && System.nanoTime() - heldSince > HOLD_NANOS) {
+                output.flush();
+                exchange.push();
+                heldSince = System.nanoTime();
+            }
+        }
+        Map<String, Object> closing = new LinkedHashMap<>();
+        closing.put("stats", answer.stats());
+        answer.nextPage().ifPresent(next -> closing.put("next", next));
+        if (explain) {
+            closing.put("explain", answer.explain());
+        }
+        output.finishWith(closing);
+    }
+
+    private static String negotiate(List<String> accepted) {
+        for (String name : accepted) {
+            if (name.startsWith("*/*") || name.startsWith("application/*")) {
+                return Json.MEDIA_TYPE;
+            }
+            if (MediaType.find(name).isPresent()) {
+                return name;
+            }
+        }
+        if (accepted.isEmpty()) {
+            return Json.MEDIA_TYPE;
+        }
+        throw ErrorCode.INVALID.error("Invalid Accept " + accepted
+                + ". Use application/json, application/x-ndjson, text/csv or application/vnd.apache.parquet.");
+    }
+}

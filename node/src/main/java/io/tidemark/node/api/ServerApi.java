@@ -1,0 +1,36 @@
+package io.tidemark.node.api;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.server.Server;
+import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.StoreConfig;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every route of a server, other than those of the process. */
+public record ServerApi(
+        NodeContext context,
+        Server server,
+        HttpTransport transport,
+        StoreConfig store,
+        ImportPolicy imports,
+        Spool spool) {
+    public List<Route> routes() {
+        CommitLatencies latencies = new CommitLatencies();
+        return Stream.of(
+                        new TableRoutes(context, server, imports).routes(),
+                        new WriteRoutes(context, server, spool, latencies).routes(),
+                        new IndexRoutes(server, context.scheduler()).routes(),
+                        new ReadRoutes(server).routes(),
+                        new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
+                        List.of(
+                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),
+                                HttpTransport.route(server::handle)))
+                .flatMap(List::stream)
+                .toList();
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds uploaded Parquet files on the local disk while they are read, because their footers come last. */
+public final class Spool implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+
+    private final Path folder;
+
+    /** Removes what a crash left behind, which may hold personal data. */
+    public Spool(Optional<Path> nodeDir) {
+        try {
+            folder = nodeDir.isPresent()
+                    ? nodeDir.get().toAbsolutePath().resolve("spool")
+                    : Files.createTempDirectory("tidemark-spool-");
+            remove();
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot prepare a scratch folder: " + e + ". Give another with --dir.", e);
+        }
+    }
+
+    /** Copies the input to a file, and gives {@code use} a store and a location by which to read it. */
+    <T> T hold(InputStream input, BiFunction<ObjectStore, String, T> use) {
+        try {
+            // Anyone may empty the node's folder at any time.
+            Path file = Files.createTempFile(Files.createDirectories(folder), "upload-", ".parquet");
+            try (ObjectStore store = new FolderStore(folder);
+                    OutputStream output = Files.newOutputStream(file)) {
+                input.transferTo(output);
+                return use.apply(store, file.getFileName().toString());
+            } finally {
+                Files.deleteIfExists(file);
+            }
+        } catch (IOException e) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot hold the upload in " + folder + ": " + e, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            remove();
+        } catch (IOException e) {
+            LOG.warn("Cannot remove {}: {}", folder, e.toString());
+        }
+    }
+
+    private void remove() throws IOException {
+        if (Files.exists(folder)) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+}

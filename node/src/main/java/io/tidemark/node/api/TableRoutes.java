@@ -1,0 +1,107 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.AddColumn;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.TableDefinition;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+
+/** Tables, their columns and their upkeep. */
+record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
+    private static final long DEFAULT_EVENTS = 100;
+
+    List<Route> routes() {
+        return List.of(
+                Route.json("GET", Paths.TABLES, Lane.CONTROL, _ -> Map.of("tables", server.tableNames())),
+                Route.json("POST", Paths.TABLES, Lane.CONTROL, this::create),
+                Route.json("GET", Paths.TABLE, Lane.CONTROL, exchange -> Views.table(state(exchange))),
+                Route.json("DELETE", Paths.TABLE, Lane.CONTROL, this::drop),
+                Route.json("POST", Paths.TABLE + "/columns", Lane.CONTROL, this::addColumn),
+                Route.json("GET", Paths.TABLE + "/timeline", Lane.CONTROL, this::timeline)
+                        .withQuery("limit"),
+                Route.json("POST", Paths.TABLE + "/compact", Lane.UPKEEP, this::compact),
+                Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
+                Route.json("GET", "/v1/columns", Lane.CONTROL, this::fileColumns)
+                        .withQuery("file"),
+                Route.json("GET", "/v1/files", Lane.SCAN, this::files).withQuery("place"));
+    }
+
+    private Object create(Exchange exchange) {
+        Fields request =
+                exchange.fields("name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds");
+        Schema schema = Schemas.create(
+                request.array("columns").stream().map(TableRoutes::column).toList(),
+                request.optionalTexts("key").orElse(List.of()));
+        Retention retention = new Retention(
+                request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
+                request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),
+                request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()));
+        return Views.table(server.createTable(new TableDefinition(request.text("name"), schema, retention)));
+    }
+
+    private Object drop(Exchange exchange) {
+        server.execute(state(exchange).name(), new DropTable());
+        return Map.of();
+    }
+
+    private Object addColumn(Exchange exchange) {
+        ColumnDefinition column = column(Json.parse(exchange.bodyBytes()));
+        server.execute(state(exchange).name(), new AddColumn(column));
+        return Views.table(state(exchange));
+    }
+
+    private Object timeline(Exchange exchange) {
+        List<ObjectNode> latestFirst = state(exchange).history().descendingMap().values().stream()
+                .limit(exchange.queryInteger("limit").orElse(DEFAULT_EVENTS))
+                .map(Views::event)
+                .toList();
+        return Map.of("events", latestFirst.reversed());
+    }
+
+    private Object compact(Exchange exchange) {
+        Compact command = new Compact(exchange.fields("purge").flag("purge"));
+        return Map.of("instant", server.execute(state(exchange).name(), command));
+    }
+
+    private Object clean(Exchange exchange) {
+        Fields request = exchange.fields("retain_seconds", "purge");
+        Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
+        server.execute(state(exchange).name(), command);
+        TableState cleaned = state(exchange);
+        return Json.object().put("instant", cleaned.instant()).put("oldest_instant", cleaned.horizon());
+    }
+
+    private Object fileColumns(Exchange exchange) {
+        return Map.of("columns", context.parquet().columnsOf(imports.check(exchange.requiredQuery("file"))));
+    }
+
+    private Object files(Exchange exchange) {
+        return Map.of("files", imports.expand(context.store(), exchange.requiredQuery("place")));
+    }
+
+    private TableState state(Exchange exchange) {
+        return server.table(Paths.table(exchange));
+    }
+
+    private static ColumnDefinition column(JsonNode json) {
+        Fields column = new Fields(json, List.of("name", "type", "required"));
+        return new ColumnDefinition(column.text("name"), column.text("type"), column.flag("required"));
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.node.http.Json;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+
+/** How tables, indexes and events look in JSON. */
+final class Views {
+    private Views() {}
+
+    static ObjectNode table(TableState table) {
+        Retention retention = table.header().retention();
+        ObjectNode view = Json.object().put("name", table.name()).put("id", table.id());
+        view.putPOJO(
+                "columns",
+                table.schema().columns().stream().map(ColumnDefinition::of).toList());
+        view.putPOJO("key", names(table.schema().keyColumns()));
+        view.put("retain_seconds", retention.instantSeconds())
+                .put("request_seconds", retention.requestSeconds())
+                .put("erase_seconds", retention.eraseSeconds())
+                .put("instant", table.instant())
+                .put("oldest_instant", table.horizon())
+                .put("files", table.files().live().files())
+                .put("stored_rows", table.files().live().rows())
+                .put("bytes", table.files().live().bytes())
+                .put(
+                        "retained_bytes",
+                        table.files().stored().bytes() - table.files().live().bytes())
+                .put("unsettled_keys", table.tail().keyCount())
+                .put(
+                        "sequencer",
+                        table.leader().url().isEmpty() ? null : table.leader().url());
+        return view.set("indexes", indexes(table));
+    }
+
+    static ArrayNode indexes(TableState table) {
+        return Json.MAPPER
+                .createArrayNode()
+                .addAll(table.indexes().values().stream().map(Views::index).toList());
+    }
+
+    static ObjectNode index(Index index) {
+        Collection<StoredRun> runs = index.coverage().runs().values();
+        ObjectNode view = Json.object()
+                .put("name", index.name())
+                .putPOJO("columns", names(index.spec().columns()))
+                .put("layout", lowerCase(index.spec().layout()))
+                .put("max_rows_per_second", index.maxRowsPerSecond() == 0 ? null : index.maxRowsPerSecond())
+                .put("state", lowerCase(index.status()))
+                .put("reason", index.reason())
+                .put("phase", phase(index))
+                .put("rows_done", index.rowsDone())
+                .put("rows_merged", index.rowsMerged())
+                .put("rows_total", index.rowsTotal())
+                .put("plan_instant", index.id())
+                .put(
+                        "plan_time",
+                        Instant.ofEpochMilli(index.plan().timeMillis()).toString())
+                .put("ready_instant", index.ready() ? index.outcome() : null)
+                .put("debt_files", index.coverage().debt().size())
+                .put("runs", runs.size())
+                .put("bytes", runs.stream().mapToLong(run -> run.run().bytes()).sum())
+                .put("pinned_bytes", index.backfill().scratchBytes());
+        view.putObject("lock_ms")
+                .put("plan", index.lockTimes().planMillis())
+                .put("final", index.lockTimes().finalMillis());
+        return view;
+    }
+
+    static ObjectNode event(Event event) {
+        return Json.object()
+                .put("instant", event.instant())
+                .put("time", Instant.ofEpochMilli(event.timeMillis()).toString())
+                .put("kind", lowerCase(event.kind()))
+                .put("detail", event.detail())
+                .put("files", event.files())
+                .put("rows", event.rows());
+    }
+
+    static String lowerCase(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String phase(Index index) {
+        if (!index.building()) {
+            return lowerCase(index.status());
+        }
+        if (index.backfill().finished()) {
+            return "closing";
+        }
+        return index.rowsDone() < index.rowsTotal() ? "sorting" : "merging";
+    }
+
+    private static List<String> names(List<Column> columns) {
+        return columns.stream().map(Column::name).toList();
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.RowInput;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.node.metrics.CommitLatencies;
+import java.util.List;
+import java.util.Map;
+
+/** Parts and commits. */
+record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatencies latencies) {
+    /** The Java client reads the spec into the same records, by their own names. */
+    private static final ObjectMapper PLAIN = new ObjectMapper();
+
+    List<Route> routes() {
+        return List.of(
+                Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange))),
+                Route.json("POST", Paths.TABLE + "/parts", Lane.UPLOAD, exchange -> Map.of("part", upload(exchange)))
+                        .withQuery("kind"),
+                Route.json("POST", Paths.TABLE + "/commits", Lane.COMMIT, this::commit));
+    }
+
+    private TableSpec spec(Exchange exchange) {
+        return server.table(Paths.table(exchange)).spec();
+    }
+
+    private String upload(Exchange exchange) {
+        TableSpec table = spec(exchange);
+        PartKind kind = kind(exchange.query("kind").orElse("rows"));
+        List<Column> columns = kind.columns(table.schema());
+        String contentType = exchange.header("Content-Type").orElse("");
+        MediaType format = MediaType.ofContentType(contentType);
+        RowInput input = new RowInput(context.scheduler());
+        PartWriter writer = new PartWriter(context.store(), context.scheduler());
+        if (format == MediaType.PARQUET) {
+            return spool.hold(
+                    exchange.body(),
+                    (store, location) -> writer.write(table, kind, input.readParquet(store, location, columns)));
+        }
+        return writer.write(
+                table, kind, input.read(format, exchange.body(), columns, CsvOptions.ofHeader(contentType)));
+    }
+
+    private Object commit(Exchange exchange) {
+        Fields request = exchange.fields("request_id", "parts", "files", "upsert");
+        Commit commit = new Commit(
+                request.text("request_id"),
+                request.optionalTexts("parts").orElse(List.of()),
+                request.optionalTexts("files").orElse(List.of()),
+                request.flag("upsert"));
+        Scheduler clock = context.scheduler();
+        long startNanos = clock.nanoTime();
+        long instant = server.execute(Paths.table(exchange), commit);
+        latencies.record(Paths.table(exchange), clock.nowMillis(), clock.since(startNanos));
+        return Map.of("instant", instant);
+    }
+
+    private static PartKind kind(String name) {
+        return switch (name) {
+            case "rows" -> PartKind.ROWS;
+            case "deletes" -> PartKind.DELETES;
+            default -> throw ErrorCode.INVALID.error("Invalid kind '" + name + "': use rows or deletes");
+        };
+    }
+}

@@ -1,0 +1,129 @@
+package io.tidemark.node.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each request past the guard and the limits to its route. */
+final class Dispatcher extends Handler.Abstract {
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+    private static final HttpFields BROWSER_RULES = HttpFields.build()
+            .put("X-Content-Type-Options", "nosniff")
+            .put(HttpHeader.CACHE_CONTROL, "no-store")
+            .asImmutable();
+
+    private record Outcome(String route, int status) {}
+
+    private final Guard guard;
+    private final Admission admission;
+    private final MeterRegistry metrics;
+    private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
+    private volatile @Nullable RouteTable routes;
+
+    Dispatcher(Guard guard, Admission admission, MeterRegistry metrics) {
+        this.guard = guard;
+        this.admission = admission;
+        this.metrics = metrics;
+    }
+
+    void serve(List<Route> served) {
+        routes = new RouteTable(served);
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        String name = "none";
+        try {
+            RouteTable.Match match = route(request);
+            name = match.route().method() + " " + match.route().path();
+            run(match, request, response);
+            record(request, new Outcome(name, response.getStatus()));
+            callback.succeeded();
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            TidemarkException error = Failures.classify(e);
+            record(request, new Outcome(name, error.code().httpStatus()));
+            Failures.report(response, error, callback);
+        }
+        return true;
+    }
+
+    private RouteTable.Match route(Request request) {
+        RouteTable table = routes;
+        if (table == null) {
+            throw ErrorCode.UNAVAILABLE.error("This node is starting");
+        }
+        String path = Request.getPathInContext(request);
+        Optional<RouteTable.Match> match = table.find(request.getMethod(), path);
+        if (match.isEmpty() || !match.get().route().open()) {
+            guard.check(request);
+        }
+        return match.orElseThrow(
+                () -> ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path));
+    }
+
+    private void run(RouteTable.Match match, Request request, Response response) throws IOException {
+        Route route = match.route();
+        try (Admission.Ticket ticket = admission.admit(route.lane())) {
+            ticket.allowBody(request.getLength());
+            RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
+            ReplyBody reply = new ReplyBody(response);
+            response.getHeaders().add(BROWSER_RULES);
+            try {
+                Exchange exchange = new Exchange(response, match.pathParameters(), body, reply);
+                checkQuery(route, exchange);
+                route.action().handle(exchange);
+            } catch (RuntimeException e) {
+                discard(body);
+                throw body.failure().isPresent() ? body.failure().get() : e;
+            }
+            discard(body);
+            reply.complete();
+        }
+    }
+
+    private static void checkQuery(Route route, Exchange exchange) {
+        for (String name : exchange.query().keySet()) {
+            if (!route.isPrefix() && !route.open() && !route.query().contains(name)) {
+                throw ErrorCode.INVALID.error(
+                        "Unknown query parameter '" + name + "'. The parameters here are " + route.query());
+            }
+        }
+    }
+
+    /** Many clients read no reply until they have sent everything, and would see a reset in place of it. */
+    private static void discard(RequestBody body) throws IOException {
+        if (body.read() >= 0) {
+            body.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private void record(Request request, Outcome outcome) {
+        timers.computeIfAbsent(
+                        outcome,
+                        _ -> Timer.builder("tidemark.http.requests")
+                                .description("HTTP requests, from the first byte in to the last byte out")
+                                .tags("route", outcome.route(), "status", Integer.toString(outcome.status()))
+                                .serviceLevelObjectives(LATENCY_BUCKETS)
+                                .register(metrics))
+                .record(System.nanoTime() - request.getBeginNanoTime(), TimeUnit.NANOSECONDS);
+    }
+}

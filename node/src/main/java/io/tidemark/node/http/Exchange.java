@@ -1,0 +1,141 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+
+/** One request and its reply, as a route sees them. */
+public final class Exchange {
+    private final Request request;
+    private final Response response;
+    private final Map<String, String> pathParameters;
+    private final Map<String, String> query;
+    private final RequestBody body;
+    private final ReplyBody reply;
+
+    Exchange(Response response, Map<String, String> pathParameters, RequestBody body, ReplyBody reply) {
+        this.request = response.getRequest();
+        this.response = response;
+        this.pathParameters = pathParameters;
+        this.query = parseQuery(request);
+        this.body = body;
+        this.reply = reply;
+    }
+
+    public String method() {
+        return request.getMethod();
+    }
+
+    public String rawPath() {
+        return request.getHttpURI().getPath();
+    }
+
+    public String pathParameter(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), name);
+    }
+
+    public Map<String, String> query() {
+        return query;
+    }
+
+    /** An empty parameter is absent. */
+    public Optional<String> query(String name) {
+        return Optional.ofNullable(query.get(name)).filter(value -> !value.isEmpty());
+    }
+
+    public String requiredQuery(String name) {
+        return query(name).orElseThrow(() -> ErrorCode.INVALID.error("Missing query parameter '" + name + "'"));
+    }
+
+    public Optional<Long> queryInteger(String name) {
+        return query(name).map(text -> {
+            if (!text.matches("[0-9]{1,18}")) {
+                throw ErrorCode.INVALID.error("Invalid " + name + " '" + text + "': expected an integer of at least 0");
+            }
+            return Long.parseLong(text);
+        });
+    }
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(request.getHeaders().get(name));
+    }
+
+    /** By lower-case name. */
+    public Map<String, String> headers() {
+        return request.getHeaders().stream()
+                .collect(Collectors.toMap(HttpField::getLowerCaseName, HttpField::getValue, (first, second) -> first));
+    }
+
+    /** The media types in {@code Accept}, best first. */
+    public List<String> accepted() {
+        return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT);
+    }
+
+    public InputStream body() {
+        return body;
+    }
+
+    public byte[] bodyBytes() {
+        try {
+            return body.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The body as a JSON object with no fields but these. */
+    public Fields fields(String... known) {
+        return new Fields(Json.parse(bodyBytes()), List.of(known));
+    }
+
+    public void setStatus(int status) {
+        response.setStatus(status);
+    }
+
+    public void setHeader(String name, String value) {
+        response.getHeaders().put(name, value);
+    }
+
+    public void sendJson(Object value) throws IOException {
+        send(Json.MEDIA_TYPE, Json.bytes(value));
+    }
+
+    public void send(String mediaType, byte[] bytes) throws IOException {
+        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, bytes.length);
+        stream(mediaType).write(bytes);
+    }
+
+    /** A body of unknown length. Flushing and closing it do nothing. */
+    public OutputStream stream(String mediaType) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
+        return reply;
+    }
+
+    /** Sends what has been streamed so far. From then on a failure cuts the connection. */
+    public void push() throws IOException {
+        reply.push();
+    }
+
+    private static Map<String, String> parseQuery(Request request) {
+        Map<String, String> parameters = new LinkedHashMap<>();
+        for (var parameter : Request.extractQueryParameters(request)) {
+            if (parameter.hasMultipleValues()) {
+                throw ErrorCode.INVALID.error("Invalid query: it gives '" + parameter.getName() + "' twice");
+            }
+            parameters.put(parameter.getName(), parameter.getValue());
+        }
+        return parameters;
+    }
+}

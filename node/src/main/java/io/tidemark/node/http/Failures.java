@@ -1,0 +1,95 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns whatever went wrong into the API's error, or cuts the connection if the reply has begun. */
+final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+    private Failures() {}
+
+    static TidemarkException classify(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            switch (cause) {
+                case TidemarkException known -> {
+                    return known;
+                }
+                case HttpException _ -> {
+                    return ErrorCode.INVALID.error("Invalid request: " + cause.getMessage(), failure);
+                }
+                case EofException _, TimeoutException _, RejectedExecutionException _ -> {
+                    return ErrorCode.UNAVAILABLE.error("The request was cut short: " + cause, failure);
+                }
+                default -> {}
+            }
+        }
+        return ErrorCode.INTERNAL.error("Internal error: " + failure + ". The server's log has more.", failure);
+    }
+
+    static void report(Response response, TidemarkException error, Callback callback) {
+        Request request = response.getRequest();
+        String what = request.getMethod() + " " + request.getHttpURI().getPath();
+        if (error.code() == ErrorCode.INTERNAL) {
+            LOG.error("{} failed", what, error);
+        } else if (error.code() == ErrorCode.DAMAGED || response.isCommitted()) {
+            LOG.warn("{} failed: {}", what, error.getMessage());
+        }
+        if (response.isCommitted()) {
+            cut(response, error, callback);
+            return;
+        }
+        response.reset();
+        response.setStatus(error.code().httpStatus());
+        if (error.code() == ErrorCode.UNAUTHORIZED) {
+            response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
+        }
+        send(response, error.code(), error.getMessage(), callback);
+    }
+
+    /** Answers the requests that Jetty itself refuses, such as one with a malformed path. */
+    static boolean reportRefused(Request request, Response response, Callback callback) {
+        ErrorCode code = switch (response.getStatus()) {
+            case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 -> ErrorCode.TOO_LARGE;
+            case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
+            case HttpStatus.INTERNAL_SERVER_ERROR_500 -> ErrorCode.INTERNAL;
+            default -> ErrorCode.INVALID;
+        };
+        response.setStatus(code.httpStatus());
+        send(response, code, "Cannot take the request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE), callback);
+        return true;
+    }
+
+    private static void send(Response response, ErrorCode code, String message, Callback callback) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
+        response.write(true, ByteBuffer.wrap(Json.error(code, message)), callback);
+    }
+
+    /** Unfinished JSON stays invalid with the error after it. In CSV the error could pass for a row. */
+    private static void cut(Response response, TidemarkException error, Callback callback) {
+        if (Json.MEDIA_TYPE.equals(response.getHeaders().get(HttpHeader.CONTENT_TYPE))) {
+            try {
+                Content.Sink.write(response, false, ByteBuffer.wrap(new byte[] {'\n'}));
+                Content.Sink.write(response, false, ByteBuffer.wrap(Json.error(error.code(), error.getMessage())));
+            } catch (IOException | RuntimeException gone) {
+                error.addSuppressed(gone);
+            }
+        }
+        callback.failed(new EofException(error));
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.node.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The fields of one JSON object in a request. Nothing is coerced, and null means absent. */
+public final class Fields {
+    private static final int MAX_QUOTED_CHARS = 80;
+
+    private final JsonNode object;
+
+    public Fields(JsonNode object, List<String> known) {
+        if (!object.isObject()) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid value " + quote(object) + ": expected an object with fields among " + known);
+        }
+        for (Map.Entry<String, JsonNode> field : object.properties()) {
+            if (!known.contains(field.getKey())) {
+                throw ErrorCode.INVALID.error("Unknown field '" + field.getKey() + "'. The fields here are " + known);
+            }
+        }
+        this.object = object;
+    }
+
+    /** Whether the field is there, even as null. */
+    public boolean mentions(String name) {
+        return object.has(name);
+    }
+
+    public Optional<JsonNode> value(String name) {
+        return Optional.ofNullable(object.get(name)).filter(value -> !value.isNull());
+    }
+
+    public String text(String name) {
+        return optionalText(name).orElseThrow(() -> missing(name));
+    }
+
+    public Optional<String> optionalText(String name) {
+        return checked(name, JsonNode::isTextual, "text").map(JsonNode::textValue);
+    }
+
+    public Optional<Long> integer(String name, long least) {
+        return checked(
+                        name,
+                        value -> value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= least,
+                        "an integer of at least " + least)
+                .map(JsonNode::longValue);
+    }
+
+    public boolean flag(String name) {
+        return checked(name, JsonNode::isBoolean, "true or false")
+                .map(JsonNode::booleanValue)
+                .orElse(false);
+    }
+
+    public List<JsonNode> array(String name) {
+        return checked(name, JsonNode::isArray, "an array")
+                .orElseThrow(() -> missing(name))
+                .valueStream()
+                .toList();
+    }
+
+    public List<String> texts(String name) {
+        return optionalTexts(name).orElseThrow(() -> missing(name));
+    }
+
+    public Optional<List<String>> optionalTexts(String name) {
+        return checked(
+                        name,
+                        value -> value.isArray() && value.valueStream().allMatch(JsonNode::isTextual),
+                        "an array of text")
+                .map(array -> array.valueStream().map(JsonNode::textValue).toList());
+    }
+
+    /** The value as an error message shows it. */
+    public static String quote(JsonNode value) {
+        String text = value.toString();
+        return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
+    }
+
+    private Optional<JsonNode> checked(String name, Predicate<JsonNode> valid, String expected) {
+        Optional<JsonNode> value = value(name);
+        if (value.isPresent() && !valid.test(value.get())) {
+            throw ErrorCode.INVALID.error("Invalid " + name + " " + quote(value.get()) + ": expected " + expected);
+        }
+        return value;
+    }
+
+    private static TidemarkException missing(String name) {
+        return ErrorCode.INVALID.error("Missing field '" + name + "'");
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may call: whoever has the token or, on a node with none, any local program but no foreign web page. */
+final class Guard {
+    private static final String SCHEME = "Bearer ";
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[(::1|(0:){7}1)]");
+
+    private final byte @Nullable [] token;
+
+    Guard(Optional<String> token) {
+        this.token = token.map(text -> text.getBytes(StandardCharsets.UTF_8)).orElse(null);
+    }
+
+    static String authorization(String token) {
+        return SCHEME + token;
+    }
+
+    void check(Request request) {
+        if (token == null) {
+            checkLocal(request);
+            return;
+        }
+        String given = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+        if (given == null || !given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw ErrorCode.UNAUTHORIZED.error("This node needs a token. Send it as 'Authorization: Bearer TOKEN'.");
+        }
+        if (!MessageDigest.isEqual(given.substring(SCHEME.length()).getBytes(StandardCharsets.UTF_8), token)) {
+            throw ErrorCode.UNAUTHORIZED.error("The token is wrong");
+        }
+    }
+
+    /** A page can make a browser post to loopback, and can point its own host name there to read the replies too. */
+    private static void checkLocal(Request request) {
+        HttpURI target = request.getHttpURI();
+        if (!LOOPBACK_HOST.matcher(target.getHost().toLowerCase(Locale.ROOT)).matches()) {
+            throw ErrorCode.UNAUTHORIZED.error("Cannot answer for the host '" + target.getHost()
+                    + "': a node with no token answers only as localhost or a loopback address");
+        }
+        String origin = request.getHeaders().get(HttpHeader.ORIGIN);
+        String site = request.getHeaders().get("Sec-Fetch-Site");
+        boolean foreignOrigin = origin != null && !origin.equals(target.getScheme() + "://" + target.getAuthority());
+        boolean foreignSite = site != null && !site.equals("same-origin") && !site.equals("none");
+        if (foreignOrigin || foreignSite) {
+            throw ErrorCode.UNAUTHORIZED.error(
+                    "Cannot answer a request from another site's page on a node with no token");
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.node.http;
+
+/** A kind of request, with limits of its own, so that a flood of one kind cannot crowd out the others. */
+public enum Lane {
+    /** Health, metrics and the status page's files. */
+    PROBE(64, 0, 0),
+    /** Calls between nodes, which may wait a long time for work. */
+    INTERNAL(2048, 512L << 20, 0),
+    CONTROL(256, 1L << 20, 8),
+    /** Large enough to import 400,000 files at once. */
+    COMMIT(512, 64L << 20, 4),
+    UPLOAD(256, 4L << 30, 8),
+    LOOKUP(512, 16L << 20, 16),
+    /** Requests that wait for a round of background work. */
+    UPKEEP(64, 1L << 20, 8),
+    /** Requests that read a whole table. */
+    SCAN(16, 1L << 20, 8);
+
+    private final int maxConcurrent;
+    private final long maxBodyBytes;
+    private final int memoryPerBodyByte;
+
+    Lane(int maxConcurrent, long maxBodyBytes, int memoryPerBodyByte) {
+        this.maxConcurrent = maxConcurrent;
+        this.maxBodyBytes = maxBodyBytes;
+        this.memoryPerBodyByte = memoryPerBodyByte;
+    }
+
+    public int maxConcurrent() {
+        return maxConcurrent;
+    }
+
+    public long maxBodyBytes() {
+        return maxBodyBytes;
+    }
+
+    /** An estimate of the heap that handling such a body takes. Large uploads stream, so theirs levels off. */
+    long memoryFor(long bodyBytes) {
+        return Math.min(bodyBytes * memoryPerBodyByte, 256L << 20);
+    }
+}

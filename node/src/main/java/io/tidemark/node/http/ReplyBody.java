@@ -1,0 +1,71 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Response;
+
+/**
+ * A reply's body. Its start is held back, so that a small reply takes one write and an early failure is an ordinary
+ * error. Closing it does nothing: only {@link #complete} ends a reply, so a failed one never looks whole.
+ */
+final class ReplyBody extends OutputStream {
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final Response response;
+    private byte[] held = new byte[1024];
+    private int heldBytes;
+
+    ReplyBody(Response response) {
+        this.response = response;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            if (heldBytes == CHUNK_BYTES) {
+                push();
+            }
+            int count = Math.min(length - done, CHUNK_BYTES - heldBytes);
+            if (heldBytes + count > held.length) {
+                held = Arrays.copyOf(held, Math.min(CHUNK_BYTES, 2 * (heldBytes + count)));
+            }
+            System.arraycopy(bytes, offset + done, held, heldBytes, count);
+            heldBytes += count;
+            done += count;
+        }
+    }
+
+    /** Sends what is held, with more to come. */
+    void push() throws IOException {
+        if (!response.isCommitted() && !response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
+            if (response.getRequest().getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot stream a reply over HTTP/1.0, where one that is cut short looks whole. Use HTTP/1.1.");
+            }
+            // Without this, a client that asks for "Connection: close" gets a body that ends when the connection does.
+            response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+        }
+        send(false);
+    }
+
+    void complete() throws IOException {
+        send(true);
+    }
+
+    private void send(boolean last) throws IOException {
+        Content.Sink.write(response, last, ByteBuffer.wrap(held, 0, heldBytes));
+        heldBytes = 0;
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A request's body, counted against its limits as it arrives, because a chunked one states no size. */
+final class RequestBody extends InputStream {
+    private final InputStream source;
+    private final Admission.Ticket ticket;
+    private long bytesRead;
+    private @Nullable TidemarkException failure;
+
+    RequestBody(InputStream source, Admission.Ticket ticket) {
+        this.source = source;
+        this.ticket = ticket;
+    }
+
+    @Override
+    public int read() {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+        if (failure == null) {
+            try {
+                int count = source.read(target, offset, length);
+                bytesRead += Math.max(count, 0);
+                ticket.allowBody(bytesRead);
+                return count;
+            } catch (IOException e) {
+                failure = ErrorCode.INVALID.error("Cannot read the request's body: " + e.getMessage(), e);
+            } catch (TidemarkException e) {
+                failure = e;
+            }
+        }
+        throw failure;
+    }
+
+    /** Why reading stopped. Parsers may report it as bad input of their own kind. */
+    Optional<TidemarkException> failure() {
+        return Optional.ofNullable(failure);
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.node.local;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.node.NodeCommand;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/** Works out each node's name, port and command. */
+final class ClusterPlan {
+    /** Below the ports of outgoing connections, one of which could otherwise take a dead node's port. */
+    private static final int FIRST_PORT = 15_000;
+
+    private static final int LAST_PORT = 32_000;
+    private static final List<String> JVM_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            // Otherwise a busy disk can stall the JVM while it updates its counters in a mapped file.
+            "-XX:+PerfDisableSharedMem");
+
+    private final ClusterOptions options;
+    private final Machine machine;
+    private int nextPort = new Random().nextInt(FIRST_PORT, LAST_PORT - 2000);
+
+    ClusterPlan(ClusterOptions options, Machine machine) {
+        this.options = options;
+        this.machine = machine;
+    }
+
+    List<LocalNode> nodes() {
+        List<LocalNode> nodes = new ArrayList<>();
+        for (int i = 1; i <= options.servers.count; i++) {
+            nodes.add(node(LocalNode.SERVER, i, options.servers, machine.server(options)));
+        }
+        for (int i = 1; i <= options.workers.count; i++) {
+            nodes.add(node(LocalNode.WORKER, i, options.workers, machine.worker(options)));
+        }
+        return nodes;
+    }
+
+    private LocalNode node(String role, int number, ClusterOptions.Group group, Machine.Share share) {
+        boolean worker = role.equals(LocalNode.WORKER);
+        String name = role + "-" + number;
+        String dir = options.dir.resolve("nodes").resolve(name).toString();
+        String address = "127.0.0.1:" + freePort();
+
+        List<String> command = new ArrayList<>();
+        if (group.cpus != null) {
+            command.addAll(List.of("taskset", "-c", group.cpus));
+        }
+        if (worker && options.workerNice > 0) {
+            command.addAll(List.of("nice", "-n", Integer.toString(options.workerNice)));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(Processes.marker(dir));
+        command.add("-Xmx" + share.heapMib() + "m");
+        command.addAll(JVM_OPTIONS);
+        if (group.jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            command.addAll(collector(worker, share));
+        }
+        command.addAll(group.jvmOptions);
+        command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
+        command.addAll(List.of("--name", name, "--role", role, "--listen", address, "--dir", dir));
+        command.addAll(List.of("--store", options.store));
+        options.allowed.forEach(uri -> command.addAll(List.of("--allow", uri)));
+        if (worker) {
+            command.addAll(List.of("--slots", Integer.toString(share.slots())));
+        }
+        command.addAll(options.nodeArguments);
+        return new LocalNode(name, role, "http://" + address, 0, dir, List.copyOf(command));
+    }
+
+    /** Workers want throughput, and servers want no pauses. */
+    private static List<String> collector(boolean worker, Machine.Share share) {
+        return worker
+                ? List.of(
+                        "-XX:+UseParallelGC",
+                        "-XX:ParallelGCThreads=" + share.cores(),
+                        "-Xms" + share.heapMib() / 2 + "m")
+                : List.of("-XX:+UseZGC");
+    }
+
+    /** Absolute, so that the command runs from any folder. */
+    private static String classPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().normalize().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private int freePort() {
+        IOException refusal = null;
+        while (nextPort <= LAST_PORT) {
+            try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException e) {
+                refusal = e;
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.error("Cannot find a free loopback port: " + refusal);
+    }
+}

@@ -1,0 +1,184 @@
+package io.tidemark.node.local;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster of processes on this machine, described by {@code cluster.json} in its folder. They outlive this object. */
+public final class LocalCluster {
+    private static final String FILE = "cluster.json";
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final int PROBE_TIMEOUT_MILLIS = 2000;
+    private static final int LOG_LINES_SHOWN = 5;
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    private record Description(String store, List<LocalNode> nodes) {}
+
+    private final Path dir;
+    private final Map<String, String> environment;
+    private volatile Description description;
+
+    private LocalCluster(Path dir, Map<String, String> environment, Description description) {
+        this.dir = dir;
+        this.environment = environment;
+        this.description = description;
+    }
+
+    /** Returns when every node answers. If one cannot start, all are stopped. */
+    public static LocalCluster up(ClusterOptions options) {
+        if (Files.exists(options.dir.resolve(FILE))
+                && !open(options.dir).running().isEmpty()) {
+            throw ErrorCode.EXISTS.error("A cluster is already running in " + options.dir
+                    + ". Stop it with: tidemark cluster down --dir " + options.dir);
+        }
+        List<LocalNode> nodes = new ClusterPlan(options, Machine.current()).nodes();
+        LocalCluster cluster =
+                new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
+        cluster.start(nodes);
+        return cluster;
+    }
+
+    public static LocalCluster open(Path dir) {
+        Path file = dir.resolve(FILE);
+        if (!Files.exists(file)) {
+            throw ErrorCode.NOT_FOUND.error("There is no cluster in " + dir + ": it has no " + FILE);
+        }
+        try {
+            return new LocalCluster(dir, Map.of(), JSON.readValue(file.toFile(), Description.class));
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot read " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    public String store() {
+        return description.store();
+    }
+
+    public List<LocalNode> nodes() {
+        return description.nodes();
+    }
+
+    public List<LocalNode> servers() {
+        return withRole(LocalNode.SERVER);
+    }
+
+    public List<LocalNode> workers() {
+        return withRole(LocalNode.WORKER);
+    }
+
+    public List<String> serverUrls() {
+        return servers().stream().map(LocalNode::url).toList();
+    }
+
+    public LocalNode node(String name) {
+        return nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The cluster has no node '" + name + "'"));
+    }
+
+    /** The nodes' live processes, also those that were restarted by hand. */
+    public List<ProcessHandle> running() {
+        return Processes.find(nodes());
+    }
+
+    public Path log(String name) {
+        return dir.resolve("logs").resolve(name + ".log");
+    }
+
+    /** Ends a node at once, as a crash would. */
+    public void kill(String name) {
+        Processes.kill(List.of(node(name)));
+    }
+
+    /** Stops a node if it is running, starts it at the same URL, and returns when it answers. */
+    public void restart(String name) {
+        Processes.stop(List.of(node(name)));
+        start(List.of(node(name)));
+    }
+
+    public void down() {
+        Processes.stop(nodes());
+    }
+
+    private List<LocalNode> withRole(String role) {
+        return nodes().stream().filter(node -> node.role().equals(role)).toList();
+    }
+
+    private void start(List<LocalNode> nodes) {
+        Map<String, Process> started = new LinkedHashMap<>();
+        boolean ready = false;
+        try {
+            for (LocalNode node : nodes) {
+                started.put(node.name(), Processes.start(node, environment, log(node.name())));
+            }
+            save(started);
+            long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+            for (Map.Entry<String, Process> entry : started.entrySet()) {
+                awaitReady(node(entry.getKey()), entry.getValue(), deadline);
+                Processes.shareNicenessWithSession(entry.getValue());
+            }
+            ready = true;
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot start nodes in " + dir + ": " + e, e);
+        } finally {
+            if (!ready) {
+                started.values().forEach(Process::destroyForcibly);
+            }
+        }
+    }
+
+    private synchronized void save(Map<String, Process> started) throws IOException {
+        description = new Description(
+                store(),
+                nodes().stream()
+                        .map(node -> {
+                            Process process = started.get(node.name());
+                            return process == null ? node : node.withPid(process.pid());
+                        })
+                        .toList());
+        Path draft = dir.resolve(FILE + ".tmp");
+        JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), description);
+        Files.move(draft, dir.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private void awaitReady(LocalNode node, Process process, long deadline) throws IOException {
+        while (!answers(node)) {
+            if (!process.isAlive() || System.nanoTime() - deadline > 0) {
+                List<String> lines = Files.readAllLines(log(node.name()));
+                throw ErrorCode.UNAVAILABLE.error("Cannot start " + node.name() + ". Its log, " + log(node.name())
+                        + ", ends:\n"
+                        + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size())));
+            }
+            Processes.pause();
+        }
+    }
+
+    private static boolean answers(LocalNode node) throws IOException {
+        HttpURLConnection probe =
+                (HttpURLConnection) URI.create(node.url() + "/health").toURL().openConnection(Proxy.NO_PROXY);
+        probe.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+        probe.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+        try {
+            return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
+        } catch (IOException notYet) {
+            return false;
+        } finally {
+            probe.disconnect();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** A cluster of processes on one machine. */
+package io.tidemark.node.local;

@@ -1,0 +1,2 @@
+/** What a node measures about itself. */
+package io.tidemark.node.metrics;

@@ -1,0 +1,678 @@
+openapi: 3.1.0
+info:
+  title: Tidemark
+  version: 0.1.0
+  description: >-
+    Exact indexes for live Parquet tables on object storage. Any server answers any request. The routes below /iceberg
+    follow Iceberg's own description of the REST catalog.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+paths:
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the tables
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tables]
+                properties:
+                  tables: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createTable
+      summary: Create a table
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, columns]
+              properties:
+                name: {type: string}
+                columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+                key: {$ref: "#/components/schemas/Texts"}
+                retain_seconds: {type: integer, minimum: 0, default: 3600}
+                request_seconds: {type: integer, minimum: 1, default: 86400}
+                erase_seconds: {type: integer, minimum: 0, default: 864000}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getTable
+      summary: Describe a table at its latest instant
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropTable
+      summary: Drop a table
+      responses:
+        "200":
+          description: It is dropped
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/columns:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: addColumn
+      summary: Add a column, which is null in older rows
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Column"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/timeline:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getTimeline
+      summary: List the latest events, oldest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
+      responses:
+        "200":
+          description: The events
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [events]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/compact:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: compact
+      summary: Run one full round of settling and compaction
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                purge: {type: boolean, description: Rewrite every file that has a dead row}
+      responses:
+        "200": {$ref: "#/components/responses/Instant"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/clean:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: clean
+      summary: Run one full round of cleanup
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                retain_seconds: {type: integer, minimum: 0, description: For this round only}
+                purge: {type: boolean, description: Rewrite every run that has an entry of an expired file}
+      responses:
+        "200":
+          description: The instants that can still be read
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [instant, oldest_instant]
+                properties:
+                  instant: {$ref: "#/components/schemas/Long"}
+                  oldest_instant: {$ref: "#/components/schemas/Long"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/parts:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: uploadPart
+      summary: Upload rows, or the keys of rows to delete, for a later commit
+      parameters:
+        - {name: kind, in: query, schema: {enum: [rows, deletes], type: string, default: rows}}
+      requestBody:
+        required: true
+        content:
+          application/vnd.apache.parquet: {}
+          text/csv: {}
+          application/x-ndjson: {}
+      responses:
+        "200":
+          description: The part
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [part]
+                properties:
+                  part: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/commits:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: commit
+      summary: Commit parts and files atomically
+      description: After a 503 or no reply the outcome is unknown. Repeat the request with the same request_id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request_id]
+              properties:
+                request_id: {type: string}
+                parts: {$ref: "#/components/schemas/Texts"}
+                files: {$ref: "#/components/schemas/Texts"}
+                upsert: {type: boolean, description: Never treat this commit as a keyed table's first import}
+      responses:
+        "200": {$ref: "#/components/responses/Instant"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/spec:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getSpec
+      summary: What the Java client needs to write parts straight to the store
+      responses:
+        "200":
+          description: The client's TableSpec
+          content:
+            application/json:
+              schema: {type: object, required: [id, instant, schema, indexes]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/commit-latency:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getCommitLatency
+      summary: The p99 of recent commits through this server, over time and around each build
+      responses:
+        "200":
+          description: Times are milliseconds since 1970
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [now_ms, points, builds]
+                properties:
+                  now_ms: {$ref: "#/components/schemas/Long"}
+                  points: {type: array, items: {$ref: "#/components/schemas/Latency"}}
+                  builds:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [index, start_ms, end_ms, before, during]
+                      properties:
+                        index: {type: string}
+                        start_ms: {$ref: "#/components/schemas/Long"}
+                        end_ms: {$ref: "#/components/schemas/Long"}
+                        before: {$ref: "#/components/schemas/Latency"}
+                        during: {$ref: "#/components/schemas/Latency"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/rows:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: scan
+      summary: Read the rows, with no index used
+      parameters:
+        - {name: at, in: query, schema: {$ref: "#/components/schemas/Long"}}
+        - {name: at_time, in: query, schema: {type: string, format: date-time}}
+        - {name: columns, in: query, explode: false, schema: {$ref: "#/components/schemas/Texts"}}
+        - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: listIndexes
+      summary: List the indexes
+      responses:
+        "200":
+          description: The indexes
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [indexes]
+                properties:
+                  indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createIndex
+      summary: Start to build an index
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, columns]
+              properties:
+                name: {type: string}
+                columns: {$ref: "#/components/schemas/Texts"}
+                layout: {type: string, enum: [sorted, hash]}
+                max_rows_per_second: {type: [integer, "null"], format: int64, minimum: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Index"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
+    get:
+      operationId: getIndex
+      summary: Describe an index and its build
+      responses:
+        "200": {$ref: "#/components/responses/Index"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropIndex
+      summary: Drop an index
+      responses:
+        "200": {$ref: "#/components/responses/Index"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}/abort:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
+    post:
+      operationId: abortIndex
+      summary: Abort a build; a ready index stays as it is
+      responses:
+        "200": {$ref: "#/components/responses/Index"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}/limit:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
+    post:
+      operationId: limitIndex
+      summary: Change a build's rate limit, or lift it with null
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [max_rows_per_second]
+              properties:
+                max_rows_per_second: {type: [integer, "null"], format: int64, minimum: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Index"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}/verify:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
+    post:
+      operationId: verifyIndex
+      summary: Compare an index with a scan
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                at: {$ref: "#/components/schemas/Long"}
+      responses:
+        "200":
+          description: What was found
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [exact, instant, rows, missing, extra, duplicate_keys, problems]
+                properties:
+                  exact: {type: boolean}
+                  instant: {$ref: "#/components/schemas/Long"}
+                  rows: {$ref: "#/components/schemas/Long"}
+                  missing: {$ref: "#/components/schemas/Long"}
+                  extra: {$ref: "#/components/schemas/Long"}
+                  duplicate_keys: {$ref: "#/components/schemas/Long"}
+                  problems: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}/lookup:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
+    post:
+      operationId: lookup
+      summary: Find rows through an index
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Lookup"}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/columns:
+    get:
+      operationId: getFileColumns
+      summary: Read the columns of a Parquet file in an allowed place
+      parameters:
+        - {name: file, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The columns
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [columns]
+                properties:
+                  columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/files:
+    get:
+      operationId: listFiles
+      summary: List the files to import from a folder in an allowed place
+      parameters:
+        - {name: place, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Their URIs
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files]
+                properties:
+                  files: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/store:
+    get:
+      operationId: getStore
+      summary: Where the store is
+      responses:
+        "200":
+          description: Addresses, with no credentials
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [main, data]
+                properties:
+                  main: {type: string}
+                  log: {type: [string, "null"]}
+                  data: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the servers, and the workers that this server hears from
+      responses:
+        "200":
+          description: The nodes
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, role, up]
+                      properties:
+                        name: {type: string}
+                        role: {type: string, enum: [server, worker]}
+                        url: {type: string}
+                        up: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/stats:
+    get:
+      operationId: getStats
+      summary: This process's totals
+      responses:
+        "200":
+          description: The totals
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stats"}
+        default: {$ref: "#/components/responses/Error"}
+  /health:
+    get:
+      operationId: getHealth
+      summary: Whether the node can answer
+      security: []
+      responses:
+        "200":
+          description: It can
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: {type: string, const: ready}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics for Prometheus
+      responses:
+        "200":
+          description: The text format
+          content:
+            text/plain: {}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    table: {name: table, in: path, required: true, schema: {type: string}}
+    index: {name: index, in: path, required: true, schema: {type: string}}
+  responses:
+    Table:
+      description: The table
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Table"}
+    Index:
+      description: The index
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Index"}
+    Instant:
+      description: It is durable
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [instant]
+            properties:
+              instant: {$ref: "#/components/schemas/Long"}
+    Rows:
+      description: Streamed. If the server fails half-way, it cuts the connection with no last chunk.
+      headers:
+        Tidemark-Instant:
+          description: The instant that was read
+          schema: {$ref: "#/components/schemas/Long"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Rows"}
+        application/x-ndjson: {}
+        application/vnd.apache.parquet: {}
+        text/csv: {}
+    Error:
+      description: An error
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error, message]
+            properties:
+              error:
+                type: string
+                enum: [invalid, unauthorized, not_found, exists, not_ready, refused, expired, too_large, damaged, internal, unavailable]
+              message: {type: string}
+  schemas:
+    Long: {type: integer, format: int64, minimum: 0}
+    Texts: {type: array, items: {type: string}}
+    Column:
+      type: object
+      additionalProperties: false
+      required: [name, type]
+      properties:
+        name: {type: string}
+        type: {type: string, examples: [string, long, "decimal(9,2)", list<int>]}
+        required: {type: boolean}
+    Table:
+      type: object
+      additionalProperties: false
+      required: [name, id, columns, key, retain_seconds, instant, oldest_instant, indexes]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        key: {$ref: "#/components/schemas/Texts"}
+        retain_seconds: {$ref: "#/components/schemas/Long"}
+        request_seconds: {$ref: "#/components/schemas/Long"}
+        erase_seconds: {$ref: "#/components/schemas/Long"}
+        instant: {$ref: "#/components/schemas/Long"}
+        oldest_instant: {$ref: "#/components/schemas/Long"}
+        files: {$ref: "#/components/schemas/Long"}
+        stored_rows: {$ref: "#/components/schemas/Long"}
+        bytes: {$ref: "#/components/schemas/Long"}
+        retained_bytes: {$ref: "#/components/schemas/Long"}
+        unsettled_keys: {$ref: "#/components/schemas/Long"}
+        sequencer: {type: [string, "null"]}
+        indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
+    Index:
+      type: object
+      additionalProperties: false
+      required: [name, columns, layout, state, reason, rows_done, rows_total, plan_instant, ready_instant, lock_ms]
+      properties:
+        name: {type: string}
+        columns: {$ref: "#/components/schemas/Texts"}
+        layout: {type: string, enum: [sorted, hash]}
+        max_rows_per_second: {type: [integer, "null"], format: int64}
+        state: {type: string, enum: [building, ready, failed]}
+        reason: {type: [string, "null"]}
+        phase: {type: string}
+        rows_done: {$ref: "#/components/schemas/Long"}
+        rows_merged: {$ref: "#/components/schemas/Long"}
+        rows_total: {$ref: "#/components/schemas/Long"}
+        plan_instant: {$ref: "#/components/schemas/Long"}
+        plan_time: {type: string, format: date-time}
+        ready_instant: {type: [integer, "null"], format: int64}
+        debt_files: {$ref: "#/components/schemas/Long"}
+        runs: {$ref: "#/components/schemas/Long"}
+        bytes: {$ref: "#/components/schemas/Long"}
+        pinned_bytes: {$ref: "#/components/schemas/Long"}
+        lock_ms:
+          type: object
+          additionalProperties: false
+          required: [plan, final]
+          properties:
+            plan: {type: [number, "null"]}
+            final: {type: [number, "null"]}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [instant, time, kind, detail, files, rows]
+      properties:
+        instant: {$ref: "#/components/schemas/Long"}
+        time: {type: string, format: date-time}
+        kind: {type: string}
+        detail: {type: string}
+        files: {$ref: "#/components/schemas/Long"}
+        rows: {$ref: "#/components/schemas/Long"}
+    Latency:
+      type: object
+      additionalProperties: false
+      required: [commits, p99_ms]
+      properties:
+        time_ms: {$ref: "#/components/schemas/Long"}
+        commits: {$ref: "#/components/schemas/Long"}
+        p99_ms: {type: [number, "null"]}
+    Lookup:
+      description: Exactly one of equals, in, prefix, from/to and is_null. A value for several columns is an array.
+      type: object
+      additionalProperties: false
+      properties:
+        equals: {}
+        in: {type: array, items: {}}
+        prefix: {}
+        from: {description: Inclusive}
+        to: {description: Exclusive}
+        is_null: {type: boolean, const: true}
+        at: {$ref: "#/components/schemas/Long"}
+        at_time: {type: string, format: date-time}
+        columns: {$ref: "#/components/schemas/Texts"}
+        limit: {$ref: "#/components/schemas/Long"}
+        after: {type: string, description: The next of an earlier reply}
+        count: {type: boolean}
+        addresses: {type: boolean}
+        explain: {type: boolean}
+    Rows:
+      description: A lookup that counts has count in place of columns and rows.
+      type: object
+      additionalProperties: false
+      required: [instant, stats]
+      properties:
+        instant: {$ref: "#/components/schemas/Long"}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        rows: {type: array, items: {type: object}}
+        count: {$ref: "#/components/schemas/Long"}
+        next: {type: string}
+        explain: {$ref: "#/components/schemas/Texts"}
+        stats:
+          type: object
+          additionalProperties: false
+          required: [index_reads, data_reads, files_scanned]
+          properties:
+            index_reads: {$ref: "#/components/schemas/Long"}
+            data_reads: {$ref: "#/components/schemas/Long"}
+            files_scanned: {$ref: "#/components/schemas/Long"}
+    Stats:
+      type: object
+      additionalProperties: false
+      required: [name, roles, pid, cores, cpu_seconds, peak_memory_bytes, heap_used_bytes, cache_bytes, store]
+      properties:
+        name: {type: string}
+        roles: {$ref: "#/components/schemas/Texts"}
+        pid: {$ref: "#/components/schemas/Long"}
+        cores: {$ref: "#/components/schemas/Long"}
+        cpu_seconds: {type: number}
+        peak_memory_bytes: {$ref: "#/components/schemas/Long"}
+        heap_used_bytes: {$ref: "#/components/schemas/Long"}
+        cache_bytes: {$ref: "#/components/schemas/Long"}
+        store:
+          type: object
+          additionalProperties: false
+          required: [requests, bytes_read, bytes_written, by_kind]
+          properties:
+            requests: {$ref: "#/components/schemas/Long"}
+            bytes_read: {$ref: "#/components/schemas/Long"}
+            bytes_written: {$ref: "#/components/schemas/Long"}
+            by_kind: {type: object}

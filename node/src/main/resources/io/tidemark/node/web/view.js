@@ -1,0 +1,89 @@
+// @ts-check
+// Everything on the page is built from nodes and text, never from markup, so users' values stay text.
+
+/** @typedef {Node | string} Content */
+
+/**
+ * @param {string} id
+ * @returns {HTMLElement}
+ */
+export function byId(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * @template {Element} E
+ * @param {E} target
+ * @param {Record<string, string | number>} attributes
+ * @param {Content[]} children
+ * @returns {E}
+ */
+export function fill(target, attributes, children) {
+  Object.entries(attributes).forEach(([name, value]) => target.setAttribute(name, String(value)));
+  target.append(...children);
+  return target;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {...Content} children
+ * @returns {HTMLElement}
+ */
+export function element(tag, attributes, ...children) {
+  return fill(document.createElement(tag), attributes, children);
+}
+
+/**
+ * Leaves the page alone if nothing changed, which keeps a selection or the focus across refreshes.
+ * @param {string} id
+ * @param {...Content} children
+ */
+export function show(id, ...children) {
+  const target = byId(id);
+  const draft = fill(/** @type {HTMLElement} */ (target.cloneNode(false)), {}, children);
+  if (!draft.isEqualNode(target)) {
+    target.replaceChildren(...draft.childNodes);
+  }
+}
+
+/**
+ * @param {string} text
+ * @returns {HTMLElement}
+ */
+export function note(text) {
+  return element("p", { class: "quiet" }, text);
+}
+
+/**
+ * @param {string[]} headings
+ * @param {Content[][]} rows
+ * @param {string} whenEmpty
+ * @returns {HTMLElement}
+ */
+export function grid(headings, rows, whenEmpty) {
+  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
+  const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  return rows.length === 0
+    ? note(whenEmpty)
+    : element("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
+}
+
+/** @type {(value: number) => string} */
+export const count = (value) => value.toLocaleString("en");
+
+/** @type {(value: number | null) => string} */
+export const millis = (value) => (value === null ? "–" : `${value.toFixed(1)} ms`);
+
+/** @type {(time: number | string) => string} */
+export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+
+/**
+ * @param {number} value
+ * @returns {string}
+ */
+export function bytes(value) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return `${(value / 1000 ** power).toFixed(power === 0 ? 0 : 1)} ${units[power]}`;
+}

@@ -1,0 +1,83 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.node.local.ClusterOptions;
+import io.tidemark.node.local.LocalCluster;
+import io.tidemark.node.local.LocalNode;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void nodesRestartAtTheirUrlsAndDownStopsOnlyThem() throws Exception {
+        ClusterOptions options = ClusterOptions.builder(dir.resolve("a cluster"))
+                .servers(2)
+                .workers(1)
+                .build();
+        LocalCluster cluster = LocalCluster.up(options);
+        Process bystander = new ProcessBuilder("sleep", "600").start();
+        try {
+            assertThatThrownBy(() -> LocalCluster.up(options)).hasMessageContaining("already running");
+            for (LocalNode node : cluster.nodes()) {
+                assertThat(new Api(node.url()).get("/v1/stats").ok().get("pid").asLong())
+                        .isEqualTo(node.pid());
+            }
+            LocalNode first = cluster.servers().getFirst();
+            Api table = new Api(first.url()).createTable("t", "", "n int");
+            table.write("n\n1\n");
+
+            cluster.kill(first.name());
+            cluster.kill("worker-1");
+            new Api(cluster.serverUrls().getLast()).table("t").write("n\n2\n");
+            cluster.restart("worker-1");
+            assertThat(new ProcessBuilder("rm", "-rf", first.dir()).start().waitFor())
+                    .isZero();
+            Process byHand = new ProcessBuilder(first.command())
+                    .directory(dir.toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve("by-hand.log").toFile())
+                    .start();
+            Api.eventually()
+                    .ignoreException(UncheckedIOException.class)
+                    .until(() -> table.get("").status() == 200);
+            table.buildIndex("i", "n");
+            assertThat(table.lookup("i", "{'from': 0}").column("n")).containsExactlyInAnyOrder("1", "2");
+
+            // The recorded pid now belongs to another program.
+            Path file = dir.resolve("a cluster/cluster.json");
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace("\"pid\" : " + first.pid() + ",", "\"pid\" : " + bystander.pid() + ","));
+            LocalCluster reopened = LocalCluster.open(file.getParent());
+            assertThat(reopened.node(first.name()).pid()).isEqualTo(bystander.pid());
+            assertThat(reopened.running()).hasSize(3);
+            reopened.down();
+            assertThat(byHand.waitFor(1, TimeUnit.MINUTES)).isTrue();
+            assertThat(reopened.running()).isEmpty();
+            assertThat(bystander.isAlive()).isTrue();
+        } finally {
+            bystander.destroy();
+            cluster.down();
+        }
+    }
+
+    @Test
+    void aNodeThatCannotStartSaysWhyAndLeavesNothingRunning() {
+        ClusterOptions options = ClusterOptions.builder(dir)
+                .nodeArguments(List.of("--set", "sped=1"))
+                .build();
+        assertThatThrownBy(() -> LocalCluster.up(options)).hasMessageContainingAll("server-1", "sped");
+        Api.eventually().until(() -> LocalCluster.open(dir).running().isEmpty());
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.Route;
+import io.tidemark.node.http.Security;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+    private static final String TOKEN = "test-token";
+    private static final String PASSWORD = "test-password";
+    private static final Map<String, String> SECRETS =
+            Map.of("TIDEMARK_TOKEN", TOKEN, "TIDEMARK_TLS_PASSWORD", PASSWORD);
+
+    @TempDir
+    Path dir;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void prepare() {
+        cluster = new TestCluster(dir);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithNoToken() {
+        NodeOptions options =
+                NodeOptions.parse(List.of("--store", cluster.store().toString(), "--listen", "0.0.0.0:0"));
+        assertThatThrownBy(() -> Node.start(options.withEnvironment(Map.of()))).hasMessageContaining("no token");
+        assertThatThrownBy(() -> Node.start(options.withEnvironment(Map.of("TIDEMARK_TOKEN", " "))))
+                .hasMessageContaining("empty");
+    }
+
+    @Test
+    void everyRouteWithDataNeedsTheToken() throws Exception {
+        Node node = cluster.start("both", SECRETS);
+        Api api = new Api(node.url());
+        assertThat(node.routes())
+                .filteredOn(Route::open)
+                .map(Route::path)
+                .allMatch(path -> path.matches("/|/health|/\\w+\\.\\w+"));
+        for (Route route : node.routes().stream().filter(route -> !route.open()).toList()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(node.url() + route.path().replaceAll("[{}*]", "")))
+                    .method(route.method().replace(Route.ANY_METHOD, "GET"), HttpRequest.BodyPublishers.noBody())
+                    .build();
+            assertThat(api.client()
+                            .send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .as(route.path())
+                    .isEqualTo(401);
+        }
+        api.get("/health").ok();
+        api.with("Authorization", "Bearer " + TOKEN + "x").get("/v1/tables").fails(401, "unauthorized");
+        api.with("Authorization", "Bearer " + TOKEN).get("/v1/tables").ok();
+        api.with("Authorization", "Bearer " + TOKEN.toUpperCase(Locale.ROOT))
+                .get("/v1/tables")
+                .fails(401, "unauthorized");
+    }
+
+    @Test
+    void nodesCallEachOtherOverTlsWithTheToken() throws Exception {
+        Path keys = selfSignedKeyStore();
+        String[] tls = {"--tls-keystore", keys.toString(), "--tls-truststore", keys.toString()};
+        String first = cluster.start("server", SECRETS, tls).url();
+        String second = cluster.start("server", SECRETS, tls).url();
+        cluster.start("worker", SECRETS, tls);
+        assertThat(first).startsWith("https://");
+
+        SSLContext context = Security.loadTls(keys, Optional.of(keys), PASSWORD.toCharArray());
+        HttpClient client = HttpClient.newBuilder().sslContext(context).build();
+        Map<String, String> token = Map.of("Authorization", "Bearer " + TOKEN);
+        Api table = new Api(client, first, token).createTable("t", "", "n int");
+        table.write("n\n1\n");
+        String sequencer = table.get("").ok().get("sequencer").asText();
+        Api forwarding = new Api(client, sequencer.equals(first) ? second : first, token).table("t");
+        forwarding.write("n\n1\n");
+        forwarding.buildIndex("i", "n");
+        assertThat(forwarding.lookup("i", "{'equals': 1}").rows()).hasSize(2);
+        assertThat(table.get("").ok().get("sequencer").asText()).isEqualTo(sequencer);
+
+        assertThatThrownBy(() -> new Api(first).get("/health")).hasCauseInstanceOf(javax.net.ssl.SSLException.class);
+        try (HttpTransport stranger = new HttpTransport(new Security(Optional.of("other"), Optional.of(context)))) {
+            assertThatThrownBy(() -> stranger.call(first, new byte[1], Duration.ofMinutes(1)))
+                    .hasMessageContaining("token is wrong");
+        }
+    }
+
+    @Test
+    void importsStayInsideTheAllowedPlaces() throws IOException {
+        Api server = cluster.start("both", "--allow", cluster.store().toString());
+        Api secret = server.createTable("secret", "", "n int");
+        secret.write("n\n1\n");
+        Path own = cluster.objects("tables/.*\\.parquet").getFirst();
+        Path outside = Files.copy(own, dir.resolve("outside.parquet"));
+        Path link = Files.createSymbolicLink(cluster.lake().resolve("link.parquet"), outside);
+
+        Api table = server.createTable("t", "", "n int");
+        for (Path file : List.of(own, outside, link, cluster.lake().resolve("../outside.parquet"))) {
+            table.importFiles(file).invalid();
+            server.get("/v1/columns?file=" + file.toUri()).invalid();
+        }
+        table.post(
+                        "/commits",
+                        "{'request_id': 'r', 'files': ['" + cluster.store().relativize(own) + "']}")
+                .invalid();
+        assertThat(table.get("/rows").rows()).isEmpty();
+        table.importFiles(Files.copy(own, cluster.lake().resolve("inside.parquet")))
+                .ok();
+    }
+
+    @Test
+    void anAlteredPartReachesNothingElse() {
+        Api server = cluster.start("both");
+        Api secret = server.createTable("secret", "", "n int");
+        Api table = server.createTable("t", "", "n int");
+        Api.Reply upload = secret.upload("rows", "n\n1\n");
+        secret.commit("r", upload).ok();
+        String part = upload.ok().get("part").asText();
+        String secretId = secret.get("").ok().get("id").asText();
+        String tableId = table.get("").ok().get("id").asText();
+        assertThat(part).contains(secretId);
+
+        for (String altered :
+                List.of(part, part.replace(secretId, tableId), part.replace(secretId, tableId + "/../" + secretId))) {
+            assertThat(table.post("/commits", "{'request_id': 'r', 'parts': ['" + altered + "']}")
+                            .status())
+                    .isIn(400, 409);
+        }
+        assertThat(table.get("/rows").rows()).isEmpty();
+        table.post("/clean", "{'retain_seconds': 0}").ok();
+        assertThat(secret.get("/rows").rows()).hasSize(1);
+    }
+
+    private Path selfSignedKeyStore() throws Exception {
+        Path keys = dir.resolve("keys.p12");
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=test",
+                        "-ext",
+                        "SAN=ip:127.0.0.1",
+                        "-keystore",
+                        keys.toString(),
+                        "-storepass",
+                        PASSWORD)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        return keys;
+    }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Nodes in this process, on real sockets and one folder store. */
+final class TestCluster implements AutoCloseable {
+    private final Path dir;
+    private final List<Node> nodes = new ArrayList<>();
+
+    TestCluster(Path dir) {
+        this.dir = dir;
+    }
+
+    Path store() {
+        return dir.resolve("store");
+    }
+
+    /** The place from which files may be imported. */
+    Path lake() {
+        try {
+            return Files.createDirectories(dir.resolve("lake"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Api start(String role, String... options) {
+        return new Api(start(role, Map.of(), options).url());
+    }
+
+    Node start(String role, Map<String, String> environment, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(options));
+        arguments.addAll(List.of("--role", role, "--store", store().toString(), "--allow", lake().toString()));
+        arguments.addAll(List.of("--listen", "127.0.0.1:0", "--slots", "2", "--cache-mib", "64"));
+        arguments.addAll(List.of("--dir", dir.resolve("node-" + nodes.size()).toString()));
+        nodes.add(Node.start(NodeOptions.parse(arguments).withEnvironment(environment)));
+        return nodes.getLast();
+    }
+
+    /** Everything in the store whose path below it matches. */
+    List<Path> objects(String pattern) {
+        return Api.eventually()
+                .ignoreException(UncheckedIOException.class)
+                .until(
+                        () -> {
+                            try (Stream<Path> files = Files.walk(store())) {
+                                return files.filter(Files::isRegularFile)
+                                        .filter(file -> store().relativize(file)
+                                                .toString()
+                                                .matches(pattern))
+                                        .sorted()
+                                        .toList();
+                            }
+                        },
+                        _ -> true);
+    }
+
+    void stopAll() {
+        nodes.reversed().forEach(Node::close);
+        nodes.clear();
+    }
+
+    @Override
+    public void close() {
+        stopAll();
+    }
+}

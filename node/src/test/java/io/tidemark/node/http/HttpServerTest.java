@@ -1,0 +1,250 @@
+package io.tidemark.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpServerTest {
+    private static final int MIB = 1 << 20;
+    private static final int MEMORY_BUDGET = 16 * MIB;
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Semaphore entered = new Semaphore(0);
+    private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+    private final HttpServer server = new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Security.NONE,
+            MEMORY_BUDGET,
+            new SimpleMeterRegistry());
+    private final String url = "http://127.0.0.1:" + server.port();
+
+    @BeforeEach
+    void serve() {
+        server.serve(List.of(
+                Route.json(
+                        "POST",
+                        "/echo/{name}",
+                        Lane.CONTROL,
+                        exchange -> Map.of(
+                                exchange.pathParameter("name"),
+                                exchange.fields("n").integer("n", 0).orElse(-1L))),
+                Route.of("GET", "/fail", Lane.LOOKUP, exchange -> {
+                            try (OutputStream reply =
+                                    exchange.stream(exchange.query("type").orElse("text/csv"))) {
+                                reply.write(
+                                        new byte
+                                                [exchange.queryInteger("after")
+                                                        .orElseThrow()
+                                                        .intValue()]);
+                                reply.flush();
+                                throw new DamagedObjectException("tables/t/x", "it is cut short");
+                            }
+                        })
+                        .withQuery("after", "type"),
+                Route.json("POST", "/reject", Lane.UPLOAD, _ -> {
+                    throw ErrorCode.INVALID.error("Invalid first line");
+                }),
+                Route.json("POST", "/scan", Lane.SCAN, _ -> hold()),
+                Route.json("POST", "/upload", Lane.UPLOAD, _ -> hold()),
+                HttpTransport.route(message -> message.length == 0 && hold() ? message : new byte[] {message[1]})));
+    }
+
+    @AfterEach
+    void stop() {
+        release.complete(true);
+        server.close();
+        client.shutdownNow();
+    }
+
+    @Test
+    void decodesNamesInPaths() throws Exception {
+        assertThat(post("/echo/a%20b%2Fc%25", "{\"n\": 3}").body()).isEqualTo("{\"a b/c%\":3}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"m\": 1}",
+                "{\"n\": \"1\"}",
+                "{\"n\": 1.5}",
+                "{\"n\": -1}",
+                "{\"n\": 99999999999999999999}",
+                "{\"n\": 1e99999999999}",
+                "{\"n\": 1, \"n\": 2}",
+                "{} {}",
+                "[]",
+                "null",
+                "{\"n\":"
+            })
+    void refusesBodiesThatItWouldHaveToGuessAt(String body) throws Exception {
+        assertError(post("/echo/a", body), 400, "invalid");
+    }
+
+    @Test
+    void answersEveryRefusalInTheErrorFormat() throws Exception {
+        assertError(post("/nowhere", ""), 404, "not_found");
+        assertError(post("/echo/a?x=1", ""), 400, "invalid");
+        assertError(get("/fail?after=1&after=2"), 400, "invalid");
+        assertError(get("/fail?after=" + "1".repeat(20_000)), 413, "too_large");
+        assertThat(raw("GET /fail?after=%zz HTTP/1.1", "Host: localhost")).contains(" 400 ", "\"invalid\"");
+        assertThat(raw("GET /%zz HTTP/1.1", "Host: localhost")).contains(" 400 ", "\"invalid\"");
+    }
+
+    @Test
+    void anEarlyFailureIsAnOrdinaryError() throws Exception {
+        HttpResponse<String> reply = get("/fail?after=1000");
+        assertError(reply, 500, "damaged");
+        assertThat(reply.body()).contains("tables/t/x");
+    }
+
+    @Test
+    void aLateFailureNeverLooksComplete() throws Exception {
+        assertThatThrownBy(() -> get("/fail?after=1000000")).isInstanceOf(IOException.class);
+        assertThat(raw("GET /fail?after=1000000 HTTP/1.1", "Host: localhost"))
+                .contains(" 200 ", "Transfer-Encoding: chunked")
+                .doesNotEndWith("0\r\n\r\n");
+        assertThat(raw("GET /fail?after=1000000&type=application/json HTTP/1.1", "Host: localhost"))
+                .contains("tables/t/x")
+                .doesNotEndWith("0\r\n\r\n");
+        assertThat(raw("GET /fail?after=1000000 HTTP/1.0", "Host: localhost")).contains(" 400 ", "Use HTTP/1.1");
+    }
+
+    @Test
+    void refusesBodiesOverTheLimitWhetherOrNotTheyStateTheirSize() throws Exception {
+        assertThat(raw("POST /echo/a HTTP/1.1", "Host: localhost", "Content-Length: 999999999999"))
+                .contains(" 413 ", "too_large");
+        byte[] spaces = " ".repeat(20 * MIB).getBytes(StandardCharsets.UTF_8);
+        assertError(send(request("/echo/a").POST(BodyPublishers.ofByteArray(spaces))), 413, "too_large");
+        assertError(
+                send(request("/echo/a").POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(spaces)))),
+                413,
+                "too_large");
+    }
+
+    @Test
+    void aClientThatIsStillSendingGetsTheError() throws Exception {
+        assertError(post("/reject", "x".repeat(40 * MIB)), 400, "invalid");
+    }
+
+    @Test
+    void aFullLaneRefusesMoreWhileTheOthersGoOn() throws Exception {
+        List<CompletableFuture<HttpResponse<String>>> held = Stream.generate(() -> start("/scan", ""))
+                .limit(Lane.SCAN.maxConcurrent())
+                .toList();
+        entered.acquire(held.size());
+        assertError(post("/scan", ""), 503, "unavailable");
+        assertThat(post("/echo/a", "").statusCode()).isEqualTo(200);
+        release.complete(true);
+        assertThat(held)
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+    }
+
+    @Test
+    void refusesABodyThatThereIsNoMemoryFor() throws Exception {
+        String large = "x".repeat(MEMORY_BUDGET / 10);
+        CompletableFuture<HttpResponse<String>> first = start("/upload", large);
+        entered.acquire();
+        assertError(post("/upload", large), 503, "unavailable");
+        release.complete(true);
+        assertThat(first.join().statusCode()).isEqualTo(200);
+        assertThat(post("/upload", large).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aNodeWithNoTokenRefusesForeignPages() throws Exception {
+        String post = "POST /echo/a HTTP/1.1";
+        assertThat(raw(post, "Host: localhost:1", "Origin: http://localhost:1")).contains(" 200 ");
+        assertThat(raw(post, "Host: [::1]:1")).contains(" 200 ");
+        assertThat(raw(post, "Host: localhost:1", "Origin: http://localhost:2")).contains(" 401 ");
+        assertThat(raw(post, "Host: localhost:1", "Origin: null")).contains(" 401 ");
+        assertThat(raw(post, "Host: localhost:1", "Sec-Fetch-Site: cross-site")).contains(" 401 ");
+        assertThat(raw(post, "Host: 127.0.0.1.rebound.invalid")).contains(" 401 ");
+    }
+
+    @Test
+    void theTransportReportsEveryFailureAsUnavailable() {
+        try (HttpTransport transport = new HttpTransport(Security.NONE)) {
+            assertThat(transport.call(url, new byte[] {1, 2}, Duration.ofMinutes(1)))
+                    .containsExactly(2);
+            assertUnavailable(() -> transport.call(url, new byte[0], Duration.ofMillis(50)));
+            release.complete(true);
+            server.drain();
+            assertUnavailable(() -> transport.call(url, new byte[] {1, 2}, Duration.ofMinutes(1)));
+        }
+    }
+
+    private static void assertUnavailable(Runnable call) {
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    private static void assertError(HttpResponse<String> reply, int status, String code) throws IOException {
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(status);
+        assertThat(Json.MAPPER.readTree(reply.body()).path("error").asText()).isEqualTo(code);
+    }
+
+    private boolean hold() {
+        entered.release();
+        return release.join();
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create(url + path));
+    }
+
+    private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+        return client.send(request.build(), BodyHandlers.ofString());
+    }
+
+    private HttpResponse<String> get(String path) throws Exception {
+        return send(request(path));
+    }
+
+    private HttpResponse<String> post(String path, String body) throws Exception {
+        return send(request(path).POST(BodyPublishers.ofString(body)));
+    }
+
+    private CompletableFuture<HttpResponse<String>> start(String path, String body) {
+        return client.sendAsync(
+                request(path).POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
+    }
+
+    /** For what a well-behaved client will not send. */
+    private String raw(String... lines) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            String head = String.join("\r\n", lines) + "\r\nConnection: close\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+        }
+    }
+}
