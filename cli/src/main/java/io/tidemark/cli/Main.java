@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.bench.BenchCommand;
+import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.index.IndexCommand;
@@ -29,6 +31,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             TableCommand.class,
@@ -41,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             TimelineCommand.class,
             CompactCommand.class,
             CleanCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main implements Terminal.Owner {

@@ -1,0 +1,11 @@
+package io.tidemark.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code tidemark bench}. */
+@Command(
+        name = "bench",
+        description = "Makes shipment tables and traffic from a seed, measures, checks every answer against a model,"
+                + " and prints one JSON line last.",
+        subcommands = {GenerateCommand.class, BuildCommand.class, LookupCommand.class, JobCommand.class})
+public final class BenchCommand {}

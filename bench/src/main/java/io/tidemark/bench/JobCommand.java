@@ -1,0 +1,47 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.scenario.MainJob;
+import io.tidemark.bench.scenario.Report;
+import io.tidemark.bench.scenario.Trial;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "job",
+        description = "The main job: builds both indexes on a live table while nodes are killed, then checks them.",
+        footer = "%nExample: tidemark bench job --minio --servers 3 --workers 4 --build-seconds 120"
+                + " --kill sequencer,workers")
+final class JobCommand extends ScenarioCommand {
+    @Mixin
+    LookupOptions lookups;
+
+    @Option(names = "--idle-seconds", description = "How long commits are timed first. Default: ${DEFAULT-VALUE}.")
+    int idleSeconds = 60;
+
+    @Option(names = "--build-seconds", description = "Throttles the build to about this long. Default: full speed.")
+    int buildSeconds;
+
+    @Option(
+            names = "--kill",
+            split = ",",
+            description = "sequencer (at 40%% of the build), worker (60%%), workers or all (near 90%%).")
+    List<MainJob.Kill> kills = List.of();
+
+    @Option(names = "--no-verify", description = "Skip the comparison of both indexes with a full scan.")
+    boolean skipVerify;
+
+    @Override
+    Function<Trial, Report> scenario() {
+        return new MainJob(
+                Duration.ofSeconds(idleSeconds),
+                Duration.ofSeconds(buildSeconds),
+                kills,
+                lookups.load(),
+                Duration.ofSeconds(lookups.seconds),
+                !skipVerify)::run;
+    }
+}

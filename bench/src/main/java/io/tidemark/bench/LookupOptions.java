@@ -1,0 +1,23 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.scenario.LookupLoad;
+import picocli.CommandLine.Option;
+
+/** The flags for lookup traffic. */
+final class LookupOptions {
+    @Option(names = "--keys-per-second", description = "Default: ${DEFAULT-VALUE}.")
+    double keysPerSecond = 200;
+
+    @Option(names = "--postcodes-per-second", description = "Default: ${DEFAULT-VALUE}.")
+    double postcodesPerSecond = 0.5;
+
+    @Option(names = "--uniform-keys", description = "No recent, hot or absent keys.")
+    boolean uniformKeys;
+
+    @Option(names = "--lookup-seconds", description = "How long lookups are timed. Default: ${DEFAULT-VALUE}.")
+    int seconds = 30;
+
+    LookupLoad load() {
+        return new LookupLoad(keysPerSecond, postcodesPerSecond, uniformKeys);
+    }
+}

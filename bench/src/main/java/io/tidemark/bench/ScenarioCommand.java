@@ -1,0 +1,43 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.rig.Console;
+import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.rig.RigOptions;
+import io.tidemark.bench.scenario.Report;
+import io.tidemark.bench.scenario.Trial;
+import io.tidemark.bench.workload.Workload;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Sets up a cluster and a table, runs one experiment, and prints its report. A wrong answer gives exit code 1. */
+abstract class ScenarioCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    TableOptions table;
+
+    @Mixin
+    TrafficOptions traffic;
+
+    @Mixin
+    RigOptions rigOptions;
+
+    abstract Function<Trial, Report> scenario();
+
+    @Override
+    public Integer call() {
+        Workload workload = new Workload(table.shape(), traffic.traffic());
+        Function<Trial, Report> scenario = scenario();
+        Report report;
+        try (Rig rig = new Rig(rigOptions, new Console(command.commandLine().getErr()));
+                Trial trial = new Trial(rig, workload, traffic.settings())) {
+            report = scenario.apply(trial);
+        }
+        command.commandLine().getOut().println(JsonLine.of(report));
+        return report.summary().ok() ? 0 : 1;
+    }
+}

@@ -1,0 +1,32 @@
+package io.tidemark.bench.measure;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Durations with their start times, so that they can be grouped into windows afterwards. */
+public final class Samples {
+    private final LongArrayList starts = new LongArrayList();
+    private final LongArrayList durations = new LongArrayList();
+
+    /** Records something that ends now. */
+    public void add(long startNanos) {
+        long duration = System.nanoTime() - startNanos;
+        synchronized (this) {
+            starts.add(startNanos);
+            durations.add(duration);
+        }
+    }
+
+    public synchronized Latency within(List<Window> windows) {
+        return Latency.of(IntStream.range(0, starts.size())
+                .filter(i -> windows.stream().anyMatch(window -> window.contains(starts.get(i))))
+                .mapToLong(durations::get)
+                .sorted()
+                .toArray());
+    }
+
+    public Latency within(Window window) {
+        return within(List.of(window));
+    }
+}

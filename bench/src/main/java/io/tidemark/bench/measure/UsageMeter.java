@@ -1,0 +1,81 @@
+package io.tidemark.bench.measure;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.Scheduler;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Sums the nodes' own counters from its creation on. Call {@link #read} before a kill, or that node's share is lost. */
+public final class UsageMeter {
+    private static final int PARALLEL_READS = 64;
+
+    private record Process(URI url, long pid) {}
+
+    private final Scheduler scheduler;
+    private final List<URI> nodes;
+    private final Set<URI> servers;
+    private final Function<URI, Optional<JsonNode>> statsOf;
+    private final Map<Process, JsonNode> first;
+    private final Map<Process, JsonNode> last = new ConcurrentHashMap<>();
+
+    /** @param statsOf a node's statistics, unless it is down */
+    public UsageMeter(
+            Scheduler scheduler, List<URI> servers, List<URI> workers, Function<URI, Optional<JsonNode>> statsOf) {
+        this.scheduler = scheduler;
+        this.nodes = Stream.concat(servers.stream(), workers.stream()).toList();
+        this.servers = Set.copyOf(servers);
+        this.statsOf = statsOf;
+        sample();
+        this.first = Map.copyOf(last);
+    }
+
+    public Usage read() {
+        sample();
+        List<Process> all = List.copyOf(last.keySet());
+        Map<Boolean, List<Process>> isServer =
+                all.stream().collect(Collectors.partitioningBy(process -> servers.contains(process.url())));
+        List<Process> serving = isServer.getOrDefault(true, List.of());
+        return new Usage(
+                growth(all, "/cpu_seconds").sum(),
+                growth(serving, "/cpu_seconds").sum(),
+                growth(serving, "/cpu_seconds").max().orElse(0),
+                peakMemory(serving),
+                peakMemory(isServer.getOrDefault(false, List.of())),
+                (long) growth(all, "/store/requests").sum(),
+                (long) growth(all, "/store/bytes_read").sum(),
+                (long) growth(all, "/store/bytes_written").sum());
+    }
+
+    private void sample() {
+        scheduler.map(
+                nodes,
+                PARALLEL_READS,
+                url -> statsOf.apply(url)
+                        .map(stats ->
+                                last.put(new Process(url, stats.path("pid").asLong()), stats)));
+    }
+
+    private java.util.stream.DoubleStream growth(List<Process> processes, String counter) {
+        return processes.stream()
+                .mapToDouble(process -> value(last, process, counter) - value(first, process, counter));
+    }
+
+    private long peakMemory(List<Process> processes) {
+        return (long) processes.stream()
+                .mapToDouble(process -> value(last, process, "/peak_memory_bytes"))
+                .max()
+                .orElse(0);
+    }
+
+    private static double value(Map<Process, JsonNode> readings, Process process, String counter) {
+        JsonNode stats = readings.get(process);
+        return stats == null ? 0 : stats.requiredAt(counter).asDouble();
+    }
+}

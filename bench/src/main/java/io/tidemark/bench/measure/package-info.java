@@ -1,0 +1,2 @@
+/** Latencies, and the resources that nodes use. */
+package io.tidemark.bench.measure;

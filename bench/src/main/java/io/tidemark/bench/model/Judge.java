@@ -1,0 +1,67 @@
+package io.tidemark.bench.model;
+
+import io.tidemark.bench.workload.Workload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+
+/**
+ * Collects answers during a run and judges them afterwards. Only then is the instant of every commit known, and the
+ * checking takes no CPU from what is being measured.
+ */
+public final class Judge {
+    private static final int FAULTS_SHOWN = 10;
+
+    /** @param liveRows in the table after the last commit */
+    public record Verdict(long answers, long rows, long liveRows, long faults, List<String> firstFaults) {}
+
+    private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+    private final List<String> firstFaults = new ArrayList<>();
+    private long faults;
+
+    public void submit(Answer answer) {
+        answers.add(answer);
+    }
+
+    /** Records something that is wrong whatever the table holds. */
+    public synchronized void fault(String description) {
+        if (faults++ < FAULTS_SHOWN) {
+            firstFaults.add(description);
+        }
+    }
+
+    /** Call once, when every commit has its outcome. */
+    public Verdict judge(Workload workload, Ledger ledger, List<Long> finalRowCounts) {
+        Deque<Ledger.Entry> commits = ledger.entries().stream()
+                .sorted(Comparator.comparingLong(Ledger.Entry::instant))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        if (commits.stream().mapToLong(Ledger.Entry::instant).distinct().count() < commits.size()) {
+            fault("Two commits were acknowledged with the same instant");
+        }
+        TableModel model = new TableModel(workload);
+        answers.stream()
+                .collect(Collectors.groupingBy(Answer::instant, TreeMap::new, Collectors.toList()))
+                .forEach((instant, atInstant) -> {
+                    while (!commits.isEmpty() && commits.getFirst().instant() <= instant) {
+                        model.apply(commits.removeFirst().batch());
+                    }
+                    atInstant.parallelStream()
+                            .forEach(answer -> answer.fault(model).ifPresent(this::fault));
+                });
+        commits.forEach(commit -> model.apply(commit.batch()));
+        finalRowCounts.stream()
+                .filter(count -> count != model.liveRows())
+                .forEach(count -> fault("A scan found " + count + " rows, but " + model.liveRows() + " are live"));
+        long rows =
+                answers.stream().mapToLong(answer -> answer.serials().length).sum();
+        synchronized (this) {
+            return new Verdict(answers.size(), rows, model.liveRows(), faults, List.copyOf(firstFaults));
+        }
+    }
+}

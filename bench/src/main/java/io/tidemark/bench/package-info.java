@@ -1,0 +1,2 @@
+/** The {@code bench} and {@code demo} commands. */
+package io.tidemark.bench;

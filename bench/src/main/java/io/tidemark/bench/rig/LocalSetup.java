@@ -1,0 +1,102 @@
+package io.tidemark.bench.rig;
+
+import io.tidemark.node.local.ClusterOptions;
+import io.tidemark.node.local.LocalCluster;
+import io.tidemark.store.StoreConfig;
+import io.tidemark.store.minio.MinioServer;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.FileUtils;
+
+/** A cluster on this machine with its store, which lasts for one run, even one that is interrupted. */
+final class LocalSetup implements AutoCloseable {
+    private final Path dir;
+    private final Deque<Runnable> teardown = new java.util.concurrent.ConcurrentLinkedDeque<>();
+    private final List<URI> data;
+    private final LocalCluster cluster;
+
+    LocalSetup(RigOptions options, String runName) {
+        this.dir = options.dir.resolve(runName).toAbsolutePath();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        try {
+            deleteAtEnd(options, dir);
+            ClusterOptions.Builder builder = nodes(options);
+            this.data = options.minio ? startMinio(options, builder, runName) : folders(options);
+            data.forEach(place -> builder.allow(place.toString()));
+            this.cluster = LocalCluster.up(builder.build());
+            teardown.push(cluster::down);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    List<URI> data() {
+        return data;
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    @Override
+    public synchronized void close() {
+        for (Runnable step = teardown.poll(); step != null; step = teardown.poll()) {
+            step.run();
+        }
+    }
+
+    private ClusterOptions.Builder nodes(RigOptions options) {
+        ClusterOptions.Builder builder = ClusterOptions.builder(dir)
+                .servers(options.servers)
+                .workers(options.workers)
+                .nodeArguments(options.nodeArguments)
+                .nodeArguments(options.storeDelay ? List.of("--store-delay") : List.of())
+                .serverJvmOptions(options.serverJvmOptions)
+                .workerJvmOptions(options.workerJvmOptions);
+        Optional.ofNullable(options.cpus)
+                .ifPresent(cpus -> builder.serverCpus(cpus).workerCpus(cpus));
+        Optional.ofNullable(options.serverCpus).ifPresent(builder::serverCpus);
+        Optional.ofNullable(options.serverHeapMib).ifPresent(builder::serverHeapMib);
+        Optional.ofNullable(options.workerHeapMib).ifPresent(builder::workerHeapMib);
+        return builder;
+    }
+
+    private List<URI> folders(RigOptions options) {
+        return options.data.isEmpty()
+                ? List.of(StoreConfig.address(dir.resolve("data").toString()))
+                : options.data.stream().map(StoreConfig::address).toList();
+    }
+
+    private List<URI> startMinio(RigOptions options, ClusterOptions.Builder builder, String runName) {
+        Path folder = (options.data.isEmpty() ? dir : Path.of(options.data.getFirst())).resolve("minio");
+        deleteAtEnd(options, folder.resolve("data").resolve(runName));
+        MinioServer minio = startMinio(options, folder);
+        builder.store(minio.createBucket(runName).toString()).environment(minio.environment());
+        if (options.logMinio) {
+            URI log = startMinio(options, dir.resolve("log-minio")).createBucket("log");
+            builder.nodeArguments(List.of("--log-store", log.toString()));
+        }
+        return List.of(minio.createBucket("shipments"));
+    }
+
+    private MinioServer startMinio(RigOptions options, Path folder) {
+        MinioServer minio = MinioServer.start(
+                folder, options.minioCpus == null ? List.of() : List.of("taskset", "-c", options.minioCpus));
+        teardown.push(minio::close);
+        return minio;
+    }
+
+    private void deleteAtEnd(RigOptions options, Path folder) {
+        if (!options.keep) {
+            teardown.push(() -> FileUtils.deleteQuietly(folder.toFile()));
+        }
+    }
+}

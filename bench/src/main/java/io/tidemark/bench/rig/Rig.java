@@ -1,0 +1,144 @@
+package io.tidemark.bench.rig;
+
+import io.tidemark.bench.measure.UsageMeter;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.node.local.LocalNode;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.StoreConfig;
+import io.tidemark.store.Stores;
+import io.tidemark.store.wrapper.DelayedStore;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster, started here or given by its URLs, with a client of it and the places of the benchmark's own files. */
+public final class Rig implements AutoCloseable {
+    private final RigOptions options;
+    private final Console console;
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final @Nullable LocalSetup local;
+    private final List<URI> servers;
+    private final List<URI> workers;
+    private final NodeStats stats = new NodeStats();
+    private final ObjectStore store;
+    private final List<ObjectStore> files;
+    private final TidemarkClient client;
+
+    public Rig(RigOptions options, Console console) {
+        this.options = options;
+        this.console = console;
+        if (!options.urls.isEmpty() && options.data.isEmpty()) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot use --url without --data: name a place that the cluster imports from");
+        }
+        this.local = options.urls.isEmpty()
+                ? new LocalSetup(
+                        options, "tidemark-bench-" + scheduler.uniqueName().substring(0, 8))
+                : null;
+        this.servers = local == null ? options.urls : urls(local.cluster().servers());
+        this.workers = local == null ? options.workerUrls : urls(local.cluster().workers());
+        if (local != null) {
+            console.say("Started %d servers and %d workers in %s", servers.size(), workers.size(), local.dir());
+        }
+        this.store = Stores.open(stats.storeOf(servers.getFirst()));
+        this.files = (local == null ? options.data.stream().map(StoreConfig::address) : local.data().stream())
+                .map(Stores::openPlain)
+                .toList();
+        this.client = NodeStats.clientOf(servers)
+                .store(options.storeDelay ? DelayedStore.likeS3(store, scheduler) : store)
+                .build();
+    }
+
+    public Scheduler scheduler() {
+        return scheduler;
+    }
+
+    public Console console() {
+        return console;
+    }
+
+    public TidemarkClient client() {
+        return client;
+    }
+
+    public List<ObjectStore> files() {
+        return files;
+    }
+
+    public boolean keeps() {
+        return options.keep;
+    }
+
+    /** Whether the table must be dropped, because its store outlives the run. */
+    public boolean mustTidy() {
+        return !options.keep && local == null;
+    }
+
+    public UsageMeter meter() {
+        return new UsageMeter(scheduler, servers, workers, stats::of);
+    }
+
+    public Faults faults() {
+        if (local == null) {
+            throw ErrorCode.INVALID.error("Cannot kill or restart the nodes of a cluster that was given by --url");
+        }
+        return new Faults(local.cluster(), scheduler);
+    }
+
+    /** The cores of servers and workers together. */
+    public int cores() {
+        if (options.cores != null) {
+            return options.cores;
+        }
+        if (local != null && options.cpus == null) {
+            return Runtime.getRuntime().availableProcessors();
+        }
+        if (local != null) {
+            return coresOf(workers.getFirst()) + (options.serverCpus == null ? 0 : coresOf(servers.getFirst()));
+        }
+        Map<String, URI> byHost = new HashMap<>();
+        Stream.concat(servers.stream(), workers.stream()).forEach(url -> byHost.put(url.getHost(), url));
+        return scheduler.map(List.copyOf(byHost.values()), 64, this::coresOf).stream()
+                .mapToInt(cores -> cores)
+                .sum();
+    }
+
+    public Map<String, Object> describe() {
+        Map<String, Object> facts = new LinkedHashMap<>();
+        facts.put("store", local == null ? "given" : options.minio ? "minio" : "folder");
+        facts.put("store_delay", options.storeDelay);
+        facts.put("servers", servers.size());
+        facts.put("workers", workers.size());
+        facts.put("cores", cores());
+        facts.put("processor", Processor.name());
+        facts.put("java", Runtime.version().toString());
+        return facts;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        stats.close();
+        store.close();
+        files.forEach(ObjectStore::close);
+        if (local != null) {
+            local.close();
+        }
+        scheduler.close();
+    }
+
+    private int coresOf(URI node) {
+        return stats.of(node).map(reading -> reading.required("cores").asInt()).orElse(0);
+    }
+
+    private static List<URI> urls(List<LocalNode> nodes) {
+        return nodes.stream().map(node -> URI.create(node.url())).toList();
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.bench.rig;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say what a benchmark runs on. */
+public final class RigOptions {
+    @Option(names = "--dir", description = "Where the run's own folder goes. Default: the temporary folder.")
+    Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--data",
+            split = ",",
+            description = "Folders or s3:// places that keep the generated files for later runs."
+                    + " With --minio, one folder for MinIO's files.")
+    List<String> data = List.of();
+
+    @Option(names = "--keep", description = "Keep the table, the store and the nodes' logs.")
+    boolean keep;
+
+    @Option(names = "--servers", description = "Default: ${DEFAULT-VALUE}.")
+    int servers = 1;
+
+    @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
+    int workers = 1;
+
+    @Option(names = "--minio", description = "Start MinIO as the store, in place of a folder.")
+    boolean minio;
+
+    @Option(names = "--log-minio", description = "With --minio, start a second one for the log.")
+    boolean logMinio;
+
+    @Option(names = "--store-delay", description = "Add 30 ms (p99 150 ms) to each store request, as on S3.")
+    boolean storeDelay;
+
+    @Option(names = "--cpus", description = "The CPUs of servers and workers, such as 0-7.")
+    @Nullable
+    String cpus;
+
+    @Option(names = "--server-cpus", description = "Overrides --cpus for servers.")
+    @Nullable
+    String serverCpus;
+
+    @Option(names = "--minio-cpus", description = "The CPUs of MinIO.")
+    @Nullable
+    String minioCpus;
+
+    @Option(names = "--server-heap-mib", description = "Default: to fit the machine.")
+    @Nullable
+    Long serverHeapMib;
+
+    @Option(names = "--worker-heap-mib", description = "Default: to fit the machine.")
+    @Nullable
+    Long workerHeapMib;
+
+    @Option(names = "--node-arg", description = "Passed to every node, as in --node-arg=--slots=2.")
+    List<String> nodeArguments = List.of();
+
+    @Option(names = "--server-jvm", description = "An option for the servers' JVMs.")
+    List<String> serverJvmOptions = List.of();
+
+    @Option(names = "--worker-jvm", description = "An option for the workers' JVMs.")
+    List<String> workerJvmOptions = List.of();
+
+    @Option(
+            names = "--url",
+            split = ",",
+            description = "Servers of a running cluster, which must allow imports from --data. None is started.")
+    List<URI> urls = List.of();
+
+    @Option(names = "--worker-url", split = ",", description = "That cluster's workers, so that their usage counts.")
+    List<URI> workerUrls = List.of();
+
+    @Option(names = "--cores", description = "The cores that rates are divided by. Default: those the nodes may use.")
+    @Nullable
+    Integer cores;
+
+    public static RigOptions ofSize(int servers, int workers) {
+        RigOptions options = new RigOptions();
+        options.servers = servers;
+        options.workers = workers;
+        return options;
+    }
+}

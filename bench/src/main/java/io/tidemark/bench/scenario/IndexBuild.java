@@ -1,0 +1,122 @@
+package io.tidemark.bench.scenario;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.bench.measure.Usage;
+import io.tidemark.bench.measure.UsageMeter;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.core.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+
+/** Builds indexes side by side, and times them from the request until the last one is ready. */
+final class IndexBuild {
+    /**
+     * @param rows in the table when the build was planned, once for each index
+     * @param indexes each one's final status
+     */
+    record Result(
+            List<IndexKind> built,
+            long rows,
+            double seconds,
+            long rowsPerSecondPerCore,
+            long rowsPerCoreSecond,
+            double indexBytesPerRow,
+            Usage usage,
+            List<JsonNode> indexes,
+            @JsonIgnore Window window) {}
+
+    private static final Duration SHORTEST_POLL = Duration.ofMillis(10);
+    private static final Duration LONGEST_POLL = Duration.ofMillis(200);
+
+    private final Trial trial;
+    private final List<IndexKind> kinds;
+    private final UsageMeter meter;
+    private final long startNanos;
+
+    /** @param maxRowsPerSecond for each index; zero for no limit */
+    IndexBuild(Trial trial, List<IndexKind> kinds, long maxRowsPerSecond) {
+        this.trial = trial;
+        this.kinds = kinds;
+        this.meter = trial.rig().meter();
+        this.startNanos = System.nanoTime();
+        trial.rig().scheduler().map(kinds, kinds.size(), kind -> {
+            IndexDefinition definition = kind.definition(trial.workload().shape());
+            return trial.table()
+                    .createIndex(maxRowsPerSecond > 0 ? definition.maxRowsPerSecond(maxRowsPerSecond) : definition);
+        });
+    }
+
+    UsageMeter meter() {
+        return meter;
+    }
+
+    List<JsonNode> status() {
+        List<JsonNode> indexes = kinds.stream()
+                .map(kind -> trial.get("/indexes/" + kind.indexName()))
+                .toList();
+        for (JsonNode index : indexes) {
+            if (index.path("state").asText().equals("failed")) {
+                throw ErrorCode.INTERNAL.error("The build failed: " + index);
+            }
+        }
+        return indexes;
+    }
+
+    /** Returns once this share of the rows is durably done, or everything is ready. */
+    List<JsonNode> awaitShare(double share) {
+        while (true) {
+            List<JsonNode> indexes = status();
+            double done = (double) sum(indexes, "rows_done") / Math.max(1, sum(indexes, "rows_total"));
+            trial.rig().console().progress(done, indexes.getLast().path("phase").asText());
+            if (done >= share || ready(indexes)) {
+                return indexes;
+            }
+            // Polling adds at most 0.5% to the time.
+            trial.rig()
+                    .scheduler()
+                    .sleep(Duration.ofNanos(Math.clamp(
+                            (System.nanoTime() - startNanos) / 200, SHORTEST_POLL.toNanos(), LONGEST_POLL.toNanos())));
+        }
+    }
+
+    Result awaitReady() {
+        List<JsonNode> indexes = awaitShare(Double.POSITIVE_INFINITY);
+        Window window = Window.since(startNanos);
+        Usage usage = meter.read();
+        long rows = sum(indexes, "rows_total");
+        long storedRows = trial.get("").required("stored_rows").asLong() * kinds.size();
+        Result result = new Result(
+                kinds,
+                rows,
+                window.seconds(),
+                Math.round(rows / window.seconds() / trial.rig().cores()),
+                Math.round(rows / usage.coreSeconds()),
+                (double) sum(indexes, "bytes") / Math.max(rows, storedRows),
+                usage,
+                indexes,
+                window);
+        trial.rig()
+                .console()
+                .say(
+                        "Built %s in %.2f s: %,d rows a second per core, %.1f core-seconds, %.2f bytes a row",
+                        kinds,
+                        result.seconds(),
+                        result.rowsPerSecondPerCore(),
+                        usage.coreSeconds(),
+                        result.indexBytesPerRow());
+        return result;
+    }
+
+    static boolean ready(List<JsonNode> indexes) {
+        return indexes.stream().allMatch(index -> index.path("state").asText().equals("ready"));
+    }
+
+    static long sum(List<JsonNode> indexes, String field) {
+        return indexes.stream()
+                .mapToLong(index -> index.required(field).asLong())
+                .sum();
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.bench.scenario;
+
+import io.tidemark.bench.measure.Latency;
+import io.tidemark.bench.measure.Samples;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.model.Question;
+import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.bench.traffic.Lookups;
+import io.tidemark.bench.traffic.QuestionMix;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Open-loop lookups on the ready indexes.
+ *
+ * @param uniformKeys only keys of the first rows, each as likely as any other
+ */
+public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolean uniformKeys) {
+    /** @param p99BySecond shows how long a fault was felt */
+    record Result(IndexKind index, Latency ms, Latency firstRowMs, Lookups.Totals totals, List<Double> p99BySecond) {}
+
+    public List<IndexKind> indexes() {
+        return Stream.of(IndexKind.KEY, IndexKind.POSTCODE)
+                .filter(kind -> rate(kind) > 0)
+                .toList();
+    }
+
+    /** Keeps the load up for as long as {@code meanwhile} runs. */
+    List<Result> run(Trial trial, Runnable meanwhile) {
+        QuestionMix mix = trial.questions();
+        Map<IndexKind, Lookups> lookups = new TreeMap<>();
+        List<Runnable> stops = new ArrayList<>();
+        long start = System.nanoTime();
+        for (IndexKind kind : indexes()) {
+            Lookups ofKind = trial.lookups(kind);
+            lookups.put(kind, ofKind);
+            Supplier<Question> questions =
+                    kind == IndexKind.KEY && uniformKeys ? mix::uniformKey : () -> mix.next(kind);
+            stops.add(ofKind.start(trial.rig().scheduler(), rate(kind), questions, mix));
+        }
+        Window window;
+        try {
+            meanwhile.run();
+            window = Window.since(start);
+        } finally {
+            stops.forEach(Runnable::run);
+        }
+        List<Result> results = new ArrayList<>();
+        lookups.forEach((kind, done) -> {
+            trial.requireIndexAnswered(kind, done.totals());
+            Latency latency = done.latencies().within(window);
+            trial.rig()
+                    .console()
+                    .say(
+                            "%,d %s lookups: p50 %.1f ms, p99 %.1f ms",
+                            latency.count(), kind.indexName(), latency.p50(), latency.p99());
+            results.add(new Result(
+                    kind, latency, done.firstRows().within(window), done.totals(), bySecond(done.latencies(), window)));
+        });
+        return results;
+    }
+
+    private double rate(IndexKind kind) {
+        return kind == IndexKind.KEY ? keysPerSecond : postcodesPerSecond;
+    }
+
+    private static List<Double> bySecond(Samples samples, Window window) {
+        long second = Duration.ofSeconds(1).toNanos();
+        return LongStream.iterate(window.fromNanos(), window::contains, from -> from + second)
+                .mapToObj(
+                        from -> samples.within(new Window(from, from + second)).p99())
+                .toList();
+    }
+}

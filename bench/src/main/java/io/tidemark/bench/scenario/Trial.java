@@ -1,0 +1,252 @@
+package io.tidemark.bench.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.model.Judge;
+import io.tidemark.bench.model.Ledger;
+import io.tidemark.bench.model.Question;
+import io.tidemark.bench.rig.Dataset;
+import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.bench.traffic.Ingest;
+import io.tidemark.bench.traffic.Lookups;
+import io.tidemark.bench.traffic.QuestionMix;
+import io.tidemark.bench.workload.TableShape;
+import io.tidemark.bench.workload.Traffic;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.Table;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** A freshly imported benchmark table, with its writers, its upkeep and the judge of its answers. */
+public final class Trial implements AutoCloseable {
+    private static final int PARALLEL_CHECKS = 8;
+    private static final Duration DEBT_PATIENCE = Duration.ofMinutes(2);
+
+    /**
+     * @param upkeep how often compaction and cleanup are requested, on top of their own schedule; zero for never
+     * @param limit the most rows that an analyst's lookup asks for
+     */
+    public record Settings(Duration retention, Duration upkeep, int limit) {}
+
+    /** What every report ends with. */
+    public record Summary(
+            boolean ok,
+            TableShape table,
+            Traffic ingest,
+            double importSeconds,
+            int commits,
+            int writerRetries,
+            int upkeepRounds,
+            Judge.Verdict checked,
+            JsonNode tableAtEnd,
+            Map<String, Object> rig) {}
+
+    private final Rig rig;
+    private final Workload workload;
+    private final Settings settings;
+    private final Dataset dataset;
+    private final String name;
+    private final Table table;
+    private final Ledger ledger;
+    private final Ingest ingest;
+    private final QuestionMix questions;
+    private final Judge judge = new Judge();
+    private final double importSeconds;
+    private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
+    private final AtomicInteger upkeepRounds = new AtomicInteger();
+
+    public Trial(Rig rig, Workload workload, Settings settings) {
+        this.rig = rig;
+        this.workload = workload;
+        this.settings = settings;
+        this.dataset = new Dataset(rig.files(), rig.scheduler(), workload);
+        rig.console()
+                .say(
+                        "Generating %,d rows in %,d files",
+                        workload.shape().rows(), workload.shape().files());
+        dataset.generate(0, 1);
+        this.name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
+        this.table = rig.client()
+                .createTable(name, workload.rows().columns(), workload.shape().keyColumns(), settings.retention());
+        long start = System.nanoTime();
+        this.ledger = new Ledger(table.importFiles("import", dataset.uris()).instantOrThrow());
+        this.importSeconds = Window.since(start).seconds();
+        rig.console().say("Imported them into %s in %.1f s", name, importSeconds);
+        this.ingest = new Ingest(rig.scheduler(), table, dataset, workload, ledger);
+        this.questions = new QuestionMix(
+                workload, ledger, settings.retention().multipliedBy(4).dividedBy(5));
+    }
+
+    Rig rig() {
+        return rig;
+    }
+
+    Table table() {
+        return table;
+    }
+
+    Workload workload() {
+        return workload;
+    }
+
+    Ingest ingest() {
+        return ingest;
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    Dataset dataset() {
+        return dataset;
+    }
+
+    Judge judge() {
+        return judge;
+    }
+
+    QuestionMix questions() {
+        return questions;
+    }
+
+    boolean ingesting() {
+        return workload.traffic().writers() > 0;
+    }
+
+    /** The reply to a GET of the table, or of a route below it. */
+    JsonNode get(String route) {
+        return rig.client().get("/v1/tables/" + name + route);
+    }
+
+    JsonNode post(String route) {
+        return rig.client().post("/v1/tables/" + name + route, Map.of());
+    }
+
+    Lookups lookups(IndexKind kind) {
+        return new Lookups(table, kind, workload, ledger, judge, settings.limit());
+    }
+
+    void startTraffic() {
+        ingest.start(judge);
+        if (ingesting() && settings.upkeep().isPositive()) {
+            var unused = rig.scheduler().start(this::keepUp);
+        }
+    }
+
+    /** Lets traffic run undisturbed. */
+    Window idle(Duration duration) {
+        long start = System.nanoTime();
+        rig.scheduler().sleep(duration);
+        return Window.since(start);
+    }
+
+    /** Asks a ready index some of the usual questions. */
+    Lookups.Totals spotCheck(IndexKind kind, int count) {
+        Lookups lookups = lookups(kind);
+        rig.scheduler()
+                .map(
+                        Stream.generate(() -> questions.next(kind)).limit(count).toList(),
+                        PARALLEL_CHECKS,
+                        question -> lookups.ask(question, questions.nextInstant(), System.nanoTime()));
+        requireIndexAnswered(kind, lookups.totals());
+        return lookups.totals();
+    }
+
+    /** A straggler's file is read directly until it is covered, but there can be only so many of those. */
+    void requireIndexAnswered(IndexKind kind, Lookups.Totals totals) {
+        long stragglers = ledger.entries().stream()
+                .filter(commit -> workload.traffic().unaware(commit.batch())
+                        || workload.traffic().heldBack(commit.batch()))
+                .count();
+        long allowed = ingesting() ? stragglers + workload.traffic().writers() : 0;
+        if (totals.mostFilesScanned() > allowed || (totals.rows() > 0 && totals.indexReads() == 0)) {
+            judge.fault("The " + kind.indexName() + " index did not answer by itself: " + totals);
+        }
+    }
+
+    /** Stops the writers, and checks through the ready indexes that each commit is there and no file is uncovered. */
+    void drain(List<IndexKind> ready) {
+        stopping.complete(true);
+        ingest.stop();
+        for (IndexKind kind : ready) {
+            long start = System.nanoTime();
+            while (get("/indexes/" + kind.indexName()).required("debt_files").asLong() > 0
+                    && rig.scheduler().since(start).compareTo(DEBT_PATIENCE) < 0) {
+                rig.scheduler().sleep(Duration.ofMillis(100));
+            }
+            Lookups lookups = lookups(kind);
+            List<Question> probes = new ArrayList<>(List.of(questions.next(kind)));
+            if (kind == IndexKind.KEY) {
+                ledger.entries().forEach(commit -> probes.add(questions.keyOfBatch(commit.batch())));
+            }
+            rig.scheduler()
+                    .map(probes, PARALLEL_CHECKS, probe -> lookups.ask(probe, OptionalLong.empty(), System.nanoTime()));
+            if (lookups.totals().scanning() > 0) {
+                judge.fault("The " + kind.indexName() + " index still lacks files after ingest: " + lookups.totals());
+            }
+        }
+    }
+
+    /** Call once, after {@link #drain}. */
+    Judge.Verdict verdict() {
+        return verdict(List.of());
+    }
+
+    /** @param finalRowCounts what full scans found after the last commit */
+    Judge.Verdict verdict(List<Long> finalRowCounts) {
+        rig.console().say("Checking every answer against the model");
+        Judge.Verdict verdict = judge.judge(workload, ledger, finalRowCounts);
+        verdict.firstFaults().forEach(fault -> rig.console().say("FAULT: %s", fault));
+        return verdict;
+    }
+
+    Summary summary(Judge.Verdict verdict) {
+        return new Summary(
+                verdict.faults() == 0,
+                workload.shape(),
+                workload.traffic(),
+                importSeconds,
+                ledger.size(),
+                ingest.retries(),
+                upkeepRounds.get(),
+                verdict,
+                ((ObjectNode) get("")).without(List.of("columns", "key", "id")),
+                rig.describe());
+    }
+
+    @Override
+    public void close() {
+        stopping.complete(true);
+        ingest.stop();
+        if (rig.mustTidy()) {
+            table.drop();
+        }
+        if (!rig.keeps()) {
+            dataset.deleteBatches();
+        }
+    }
+
+    private void keepUp() {
+        while (!rig.scheduler().awaitDone(stopping, settings.upkeep())) {
+            try {
+                post("/compact");
+                post("/clean");
+                upkeepRounds.incrementAndGet();
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE && !stopping.isDone()) {
+                    judge.fault("Upkeep failed: " + e);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.bench.traffic;
+
+import io.tidemark.bench.workload.Rows;
+import io.tidemark.bench.workload.TableShape;
+import io.tidemark.client.IndexDefinition;
+import java.util.Locale;
+
+/** The indexes that benchmarks build. */
+public enum IndexKind {
+    /** On the record key, or on {@code shipment_id} when the table has none. */
+    KEY,
+    POSTCODE,
+    /** On a column with five values. */
+    STATUS;
+
+    public String indexName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public IndexDefinition definition(TableShape shape) {
+        return switch (this) {
+            case KEY ->
+                IndexDefinition.of(
+                                indexName(),
+                                shape.key() == TableShape.Key.COMPOSITE
+                                        ? new String[] {Rows.SHIPMENT_ID, Rows.EVENT_SEQ}
+                                        : new String[] {Rows.SHIPMENT_ID})
+                        .layout(io.tidemark.format.run.Layout.HASH);
+            case POSTCODE -> IndexDefinition.of(indexName(), Rows.POSTCODE);
+            case STATUS -> IndexDefinition.of(indexName(), Rows.STATUS);
+        };
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.bench.traffic;
+
+import io.tidemark.bench.measure.Samples;
+import io.tidemark.bench.model.Judge;
+import io.tidemark.bench.model.Ledger;
+import io.tidemark.bench.rig.Dataset;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.Table;
+import io.tidemark.client.TableWriter;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The writers. Each batch is written and committed when it is due, and its instant goes into the ledger. */
+public final class Ingest {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+    private final Scheduler scheduler;
+    private final Table table;
+    private final Dataset dataset;
+    private final Workload workload;
+    private final Ledger ledger;
+    private final Samples writes = new Samples();
+    private final Samples commitCalls = new Samples();
+    private final AtomicInteger retries = new AtomicInteger();
+    private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
+    private @Nullable OpenLoop loop;
+
+    public Ingest(Scheduler scheduler, Table table, Dataset dataset, Workload workload, Ledger ledger) {
+        this.scheduler = scheduler;
+        this.table = table;
+        this.dataset = dataset;
+        this.workload = workload;
+        this.ledger = ledger;
+    }
+
+    public void start(Judge judge) {
+        if (workload.traffic().writers() > 0) {
+            TableWriter writer = table.writer();
+            loop = new OpenLoop(
+                    scheduler,
+                    workload.traffic()::due,
+                    (batch, due) -> write(writer, batch, due),
+                    failure -> judge.fault("A write failed: " + failure));
+        }
+    }
+
+    /** Lets held commits go, and returns when every commit has its outcome. */
+    public void stop() {
+        stopping.complete(true);
+        if (loop != null) {
+            loop.stop();
+        }
+    }
+
+    /** From when a write was due until it was acknowledged. Commits that were held back on purpose are left out. */
+    public Samples writes() {
+        return writes;
+    }
+
+    public Samples commitCalls() {
+        return commitCalls;
+    }
+
+    /** How often the client gave up, so that the writer had to call again. */
+    public int retries() {
+        return retries.get();
+    }
+
+    private void write(TableWriter writer, int batch, long dueNanos) {
+        boolean unaware = workload.traffic().unaware(batch);
+        List<String> uploads = patiently(() -> unaware ? List.of(dataset.writeBatch(batch)) : prepare(writer, batch));
+        boolean held = workload.traffic().heldBack(batch);
+        if (held) {
+            scheduler.awaitDone(stopping, workload.traffic().hold());
+        }
+        String requestId = "batch-" + batch;
+        long called = System.nanoTime();
+        long instant = patiently(() ->
+                (unaware ? table.register(requestId, uploads) : table.commit(requestId, uploads)).instantOrThrow());
+        ledger.add(batch, instant);
+        if (!held) {
+            commitCalls.add(called);
+            writes.add(dueNanos);
+        }
+    }
+
+    private List<String> prepare(TableWriter writer, int batch) {
+        List<Object[]> keys = workload.deletes(batch)
+                .mapToObj(serial -> workload.rows().keyValues(workload.keyOf(serial)))
+                .toList();
+        Iterable<Object[]> rows =
+                () -> workload.upserts(batch).mapToObj(workload::row).iterator();
+        if (keys.isEmpty()) {
+            return List.of(writer.prepare(rows));
+        }
+        CompletableFuture<String> deletes = scheduler.fork(() -> writer.prepareDeletes(keys));
+        return List.of(writer.prepare(rows), scheduler.await(deletes));
+    }
+
+    private <T> T patiently(Supplier<T> call) {
+        long start = System.nanoTime();
+        while (true) {
+            try {
+                return call.get();
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || scheduler.since(start).compareTo(PATIENCE) > 0) {
+                    throw e;
+                }
+                retries.incrementAndGet();
+                scheduler.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+}

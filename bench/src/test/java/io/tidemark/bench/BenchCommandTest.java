@@ -1,0 +1,59 @@
+package io.tidemark.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class BenchCommandTest {
+    private static final String SMALL =
+            " --rows 200000 --rows-per-file 5000 --writers 20 --rate 10 --rows-per-commit 200"
+                    + " --hold-seconds 4 --retain-seconds 4 --upkeep-seconds 3 --server-heap-mib 768 --worker-heap-mib 1024";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void mainJobEndsExactAfterTheSequencerAndAllWorkersAreKilled() throws IOException {
+        JsonNode report = run("job --servers 2 --workers 2 --kill sequencer,workers --idle-seconds 2 --build-seconds 40"
+                + " --lookup-seconds 3 --keys-per-second 30 --postcodes-per-second 5 --dir " + dir + SMALL);
+
+        assertThat(report.at("/outages")).hasSize(2);
+        assertThat(report.at("/checked/answers").asInt())
+                .isGreaterThan(report.at("/commits").asInt());
+        assertThat(report.at("/verified/1/rows")).isEqualTo(report.at("/checked/live_rows"));
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void buildsOnFilesThatSeveralShardsGenerated() throws IOException {
+        String table = " --key composite --ids prefixed --data " + dir.resolve("data");
+        String generate = "generate --rows 200000 --rows-per-file 5000 --shards 2" + table;
+
+        assertThat(run(generate + " --shard 0").at("/files").asInt()).isEqualTo(20);
+        assertThat(run(generate + " --shard 1").at("/files").asInt()).isEqualTo(40);
+        assertThat(run(generate + " --shard 1").at("/files_written").asInt()).isZero();
+        JsonNode report = run("build --quiet --index key,postcode,status --dir " + dir + table + SMALL);
+
+        assertThat(report.at("/medians")).hasSize(3);
+        assertThat(report.at("/builds/0/rows").asInt()).isEqualTo(200_000);
+        assertThat(report.at("/checked/rows").asInt()).isPositive();
+    }
+
+    private static JsonNode run(String arguments) throws IOException {
+        StringWriter out = new StringWriter();
+        int exitCode = new CommandLine(new BenchCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOut(new PrintWriter(out))
+                .execute(arguments.split(" "));
+        assertThat(exitCode).as(out.toString()).isZero();
+        return new ObjectMapper().readTree(out.toString());
+    }
+}
