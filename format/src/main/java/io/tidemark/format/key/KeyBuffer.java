@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.sort.PaddedBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,61 @@ public final class KeyBuffer {
         reserve(length);
         System.arraycopy(source.bytes, start, bytes, size, length);
         size += length;
+    }
+
+    /**
+     * Appends whole one-column keys of binary or text, as {@link #putBytes} and {@link #endKey} would, but faster. Value
+     * {@code i} starts at {@code starts(i)}.
+     */
+    public void putAll(byte[] source, IntUnaryOperator starts, IntUnaryOperator lengths, int from, int to) {
+        reserveKeys(to - from);
+        int end = size;
+        for (int i = from, slot = count + 1; i < to; i++, slot++) {
+            int start = starts.applyAsInt(i);
+            int length = lengths.applyAsInt(i);
+            if (fitsPadded(source, start, length, end) && length > 0 && source[start] != 0) {
+                PaddedBytes.copy(source, start, bytes, end, length);
+                end += length;
+            } else {
+                size = end;
+                putBytes(source, start, length, true);
+                end = size;
+            }
+            offsets[slot] = end;
+        }
+        size = end;
+        count += to - from;
+    }
+
+    /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes(from)} and so on. */
+    public void putAll(KeyBuffer source, IntUnaryOperator indexes, int from, int to) {
+        reserveKeys(to - from);
+        int end = size;
+        for (int i = from, slot = count + 1; i < to; i++, slot++) {
+            int index = indexes.applyAsInt(i);
+            int start = source.offsets[index];
+            int length = source.offsets[index + 1] - start;
+            if (fitsPadded(source.bytes, start, length, end)) {
+                PaddedBytes.copy(source.bytes, start, bytes, end, length);
+            } else {
+                size = end;
+                putEncoded(source, index);
+            }
+            end += length;
+            offsets[slot] = end;
+        }
+        size = end;
+        count += to - from;
+    }
+
+    private boolean fitsPadded(byte[] source, int start, int length, int end) {
+        return length <= Math.min(source.length - start, bytes.length - end) - PaddedBytes.PADDING;
+    }
+
+    private void reserveKeys(int more) {
+        if (count + more >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * count + more + 1);
+        }
     }
 
     public void endKey() {

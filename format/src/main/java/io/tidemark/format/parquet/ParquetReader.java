@@ -24,7 +24,12 @@ public final class ParquetReader {
 
     /** Gives every row's key, in order, reading only these columns. A batch lasts until the consumer returns. */
     public void readKeys(List<Column> columns, Consumer<KeyBatch> consumer) {
-        new KeyScan(file, project(KeyEncoder.flat(columns)), columns).run(consumer);
+        keys(columns).run(consumer);
+    }
+
+    /** {@link #readKeys} in two steps, for callers that read ahead. */
+    public KeyScan keys(List<Column> columns) {
+        return new KeyScan(file, project(KeyEncoder.flat(columns)), columns);
     }
 
     /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** Sorts any number of rows into shards. What overflows its buffer goes through the store and is merged. */
 final class ExternalSort {
-    /** The keys of one file, in row order. */
+    /** The keys of one file, in row order. Files are read once each, in their order. */
     record FileKeys(String location, int rows, Consumer<Consumer<KeyBatch>> read) {}
 
     private record Sorted(List<Shard> shards, boolean inOrder) {}

@@ -7,13 +7,15 @@ import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. */
+/** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. It is safe to share, and worth sharing, since it keeps its buffers between calls. */
 public final class RunWriter {
     private final ExternalSort sort;
+    private final Scheduler scheduler;
     private final ParquetFiles parquet;
 
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
         this.sort = new ExternalSort(store, scheduler, RunLimits.DEFAULT);
+        this.scheduler = scheduler;
         this.parquet = parquet;
     }
 
@@ -23,9 +25,10 @@ public final class RunWriter {
      * @param piece the run is only to be merged, so it is not compressed and its shards may overlap
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, boolean piece, Supplier<String> newLocation) {
+        ReadAhead scans = new ReadAhead(scheduler, parquet, index.columns(), files);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
-                        file.location(), file.rows(), sink -> parquet.open(file).readKeys(index.columns(), sink)))
+                        file.location(), file.rows(), sink -> scans.next().run(sink)))
                 .toList();
         return sort.sort(index.layout(), keys, piece, newLocation);
     }

@@ -55,6 +55,19 @@ final class GroupScan {
         return new OpenGroup(next.group().rows(), streams);
     }
 
+    /** Reads all the chunks now, if they are this small. */
+    void preload(long maxBytes) {
+        long bytes = 0;
+        for (Group group : file.footer().groups()) {
+            for (Leaf leaf : leaves) {
+                bytes += group.chunks().get(leaf.index()).length();
+            }
+        }
+        if (bytes <= maxBytes && nextGroup == 0) {
+            loadAhead();
+        }
+    }
+
     private void loadAhead() {
         List<Group> groups = file.footer().groups();
         RangeReads reads = new RangeReads(file.stored());

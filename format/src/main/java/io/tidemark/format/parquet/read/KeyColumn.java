@@ -64,11 +64,7 @@ final class KeyColumn {
         FieldReader.Flat flat = (FieldReader.Flat) reader;
         int firstValue = value;
         try {
-            if (pages.page().usesDictionary()) {
-                encodeFromDictionary(pages.page(), rows);
-            } else {
-                encodePlain(pages.page(), flat.conversion(), rows);
-            }
+            encode(pages.page(), flat.conversion(), entry + rows);
         } catch (RuntimeException e) {
             throw Cursor.unfit(pages, e);
         }
@@ -79,33 +75,24 @@ final class KeyColumn {
         return keys;
     }
 
-    private void encodePlain(Page page, Conversion conversion, int rows) {
-        PlainValues values = page.values();
-        byte[] bytes = values.bytes();
-        int next = value;
-        for (int i = entry, end = entry + rows; i < end; i++) {
-            if (page.hasValue(i)) {
-                conversion.key(bytes, values.start(next), values.length(next), keys, last);
-                next++;
-            } else {
-                keys.putNull(last);
+    /** Takes the values between two nulls in one go. */
+    private void encode(Page page, Conversion conversion, int end) {
+        for (int from = entry; from < end; ) {
+            int to = from;
+            while (to < end && page.hasValue(to)) {
+                to++;
             }
-            keys.endKey();
-        }
-        value = next;
-    }
-
-    private void encodeFromDictionary(Page page, int rows) {
-        int next = value;
-        for (int i = entry, end = entry + rows; i < end; i++) {
-            if (page.hasValue(i)) {
-                keys.putEncoded(known, page.slot(next++));
+            if (page.usesDictionary()) {
+                keys.putAll(known, page::slot, value, value + to - from);
             } else {
-                keys.putNull(last);
+                conversion.keys(page.values(), value, value + to - from, keys, last);
             }
-            keys.endKey();
+            value += to - from;
+            for (from = to; from < end && !page.hasValue(from); from++) {
+                keys.putNull(last);
+                keys.endKey();
+            }
         }
-        value = next;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -129,11 +116,10 @@ final class KeyColumn {
     private void learn(PlainValues dictionary, Conversion conversion) {
         known.clear();
         longestKnown = 0;
+        conversion.keys(dictionary, 0, dictionary.count(), known, last);
+        int[] offsets = known.batch().offsets();
         for (int i = 0; i < dictionary.count(); i++) {
-            int before = known.sizeInBytes();
-            conversion.key(dictionary.bytes(), dictionary.start(i), dictionary.length(i), known, last);
-            known.endKey();
-            longestKnown = Math.max(longestKnown, known.sizeInBytes() - before);
+            longestKnown = Math.max(longestKnown, offsets[i + 1] - offsets[i]);
         }
         knownDictionary = dictionary;
     }

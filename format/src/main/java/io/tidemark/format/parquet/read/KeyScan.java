@@ -24,6 +24,12 @@ public final class KeyScan {
         }
     }
 
+    /** Reads the stored bytes now, if they are this few, so that {@link #run} need not wait for the store. */
+    public KeyScan preload(long maxBytes) {
+        groups.preload(maxBytes);
+        return this;
+    }
+
     public void run(Consumer<KeyBatch> consumer) {
         while (groups.hasNext()) {
             GroupScan.OpenGroup group = groups.next();

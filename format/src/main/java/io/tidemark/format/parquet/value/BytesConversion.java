@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.value;
 
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.parquet.page.PlainValues;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -29,5 +30,14 @@ enum BytesConversion implements Conversion {
     @Override
     public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
         keys.putBytes(bytes, start, length, last);
+    }
+
+    @Override
+    public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
+        if (last) {
+            keys.putAll(values.bytes(), values::start, values::length, from, to);
+        } else {
+            Conversion.super.keys(values, from, to, keys, false);
+        }
     }
 }
