@@ -51,7 +51,7 @@ public final class ParquetWriter {
             throw ErrorCode.TOO_LARGE.error("Cannot write more than " + rows + " rows to one file");
         }
         if (group == null) {
-            group = new GroupWriter(columns, elements, schema);
+            group = new GroupWriter(columns, schema);
         }
         group.write(row);
         rows++;

@@ -59,17 +59,9 @@ public final class Hybrid {
         long bit = 0;
         for (int i = 0; i < count; i++, bit += bitWidth) {
             int at = start + (int) (bit >>> 3);
-            long word = at <= bytes.length - Long.BYTES ? LittleEndian.getLong(bytes, at) : lastBytes(bytes, at);
+            long word = LittleEndian.getUpTo8(bytes, at, Long.BYTES);
             target[offset + i] = (int) ((word >>> (bit & 7)) & mask);
         }
-    }
-
-    private static long lastBytes(byte[] bytes, int start) {
-        long word = 0;
-        for (int i = start; i < bytes.length; i++) {
-            word |= (bytes[i] & 0xFFL) << (8 * (i - start));
-        }
-        return word;
     }
 
     private static int repeatedValue(ByteBuffer data, int bitWidth) {

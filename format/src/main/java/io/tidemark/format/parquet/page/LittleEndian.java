@@ -19,6 +19,19 @@ public final class LittleEndian {
         return (long) LONGS.get(bytes, offset);
     }
 
+    /** The next {@code length} bytes, or the next eight if there are more, or as many as the array has. */
+    public static long getUpTo8(byte[] bytes, int offset, int length) {
+        if (offset <= bytes.length - Long.BYTES) {
+            long word = getLong(bytes, offset);
+            return length >= Long.BYTES ? word : word & ~(-1L << (length * Byte.SIZE));
+        }
+        long word = 0;
+        for (int i = 0; i < Math.min(length, bytes.length - offset); i++) {
+            word |= (bytes[offset + i] & 0xFFL) << (i * Byte.SIZE);
+        }
+        return word;
+    }
+
     public static void putInt(byte[] bytes, int offset, int value) {
         INTS.set(bytes, offset, value);
     }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * refilled for page after page, so its arrays are allocated once.
  */
 public final class Page {
+    /** Bounds what a damaged header can make a reader allocate. */
+    public static final int MAX_ENTRIES = 1 << 26;
+
     private static final int[] NO_INTS = {};
 
     final PlainValues plain = new PlainValues();

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes pages of both versions. Damage that no checksum caught ends in some exception, never out of bounds later. */
 final class PageDecoder {
-    private static final int MAX_PAGE_VALUES = 1 << 26;
 
     private PageDecoder() {}
 
@@ -37,7 +36,11 @@ final class PageDecoder {
             Codecs.decompress(chunk.codec(), body, bytes, size);
         }
         PlainValues dictionary = new PlainValues();
-        plain(chunk.leaf(), ByteBuffer.wrap(bytes), checkedCount(details.getNum_values(), MAX_PAGE_VALUES), dictionary);
+        plain(
+                chunk.leaf(),
+                ByteBuffer.wrap(bytes),
+                checkedCount(details.getNum_values(), Page.MAX_ENTRIES),
+                dictionary);
         return dictionary;
     }
 
@@ -70,7 +73,7 @@ final class PageDecoder {
     }
 
     private static int checkedCount(int count, long limit) {
-        if (count < 0 || count > Math.min(limit, MAX_PAGE_VALUES)) {
+        if (count < 0 || count > Math.min(limit, Page.MAX_ENTRIES)) {
             throw new IllegalArgumentException("it cannot hold " + count + " values");
         }
         return count;

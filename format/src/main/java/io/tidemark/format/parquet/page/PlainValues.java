@@ -34,7 +34,7 @@ public final class PlainValues {
     }
 
     /** Points at the values, with no copy, after checking that they are all there. */
-    void wrap(ByteBuffer data, int valueWidth, int valueCount) {
+    public void wrap(ByteBuffer data, int valueWidth, int valueCount) {
         if ((long) valueCount * (valueWidth > 0 ? valueWidth : Integer.BYTES) > data.remaining()) {
             throw new IllegalArgumentException("it is too short for " + valueCount + " values");
         }

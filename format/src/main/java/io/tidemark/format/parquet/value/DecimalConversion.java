@@ -46,9 +46,7 @@ final class DecimalConversion implements Conversion {
         }
         long number = small(bytes, start, length);
         boolean wrapped = number < 0
-                && leaf.meaning().kind() != Kind.DECIMAL
-                && leaf.meaning().kind() != Kind.INT32
-                && leaf.meaning().kind() != Kind.INT64;
+                && (leaf.meaning().kind() == Kind.UINT32 || leaf.meaning().kind() == Kind.UINT64);
         BigDecimal stored = BigDecimal.valueOf(number, storedScale);
         return Values.fit(
                 type, wrapped ? stored.add(new BigDecimal(BigInteger.ONE.shiftLeft(length * Byte.SIZE))) : stored);

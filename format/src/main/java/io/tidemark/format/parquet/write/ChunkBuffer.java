@@ -40,26 +40,27 @@ final class ChunkBuffer {
         return bytes;
     }
 
-    void addData(byte[] body, int length, int values, int pageRows, boolean usesDictionary) {
-        BufferedPage page = compress(PageType.DATA_PAGE, body, length, rows);
+    void addData(Bytes body, int values, int pageRows, boolean usesDictionary) {
+        BufferedPage page = compress(PageType.DATA_PAGE, body, rows);
         Encoding encoding = usesDictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN;
         page.header().setData_page_header(new DataPageHeader(values, encoding, Encoding.RLE, Encoding.RLE));
         pages.add(page);
         rows += pageRows;
     }
 
-    void addDictionary(byte[] body, int length, int values) {
-        BufferedPage page = compress(PageType.DICTIONARY_PAGE, body, length, 0);
+    void addDictionary(Bytes body, int values) {
+        BufferedPage page = compress(PageType.DICTIONARY_PAGE, body, 0);
         page.header().setDictionary_page_header(new DictionaryPageHeader(values, Encoding.PLAIN));
         pages.add(0, page);
     }
 
-    private BufferedPage compress(PageType type, byte[] body, int length, int firstRow) {
+    private BufferedPage compress(PageType type, Bytes body, int firstRow) {
+        int length = body.size();
         int bound = Codecs.zstdBound(length);
         if (compressed.length < bound) {
-            compressed = new byte[bound];
+            compressed = new byte[bound + bound / 8];
         }
-        int size = Codecs.compressZstd(body, 0, length, compressed, 0);
+        int size = Codecs.compressZstd(body.array(), 0, length, compressed, 0);
         bytes += size;
         PageHeader header = new PageHeader(type, length, size).setCrc(PageSeal.bodyChecksum(compressed, 0, size));
         return new BufferedPage(header, Arrays.copyOf(compressed, size), firstRow);

@@ -83,7 +83,7 @@ final class FieldWriter {
         } catch (ArithmeticException e) {
             throw invalid(value + " is out of range, or finer than a microsecond");
         } catch (TidemarkException e) {
-            throw invalid(e.getMessage());
+            throw e.code().error("In column '" + name + "': " + e.getMessage(), e);
         }
     }
 

@@ -134,13 +134,13 @@ public final class FileWriter {
     /** Readers skip a row group by its dictionary only if these counts show that every page uses it. */
     private static List<PageEncodingStats> encodings(ChunkBuffer chunk) {
         List<PageEncodingStats> counts = new ArrayList<>();
-        PageEncodingStats current = null;
+
         for (BufferedPage page : chunk.pages()) {
             PageHeader header = page.header();
             Encoding encoding = header.isSetData_page_header()
                     ? header.getData_page_header().getEncoding()
                     : Encoding.PLAIN;
-            current = counts.stream()
+            PageEncodingStats current = counts.stream()
                     .filter(count -> count.getPage_type() == header.getType() && count.getEncoding() == encoding)
                     .findFirst()
                     .orElse(null);

@@ -1,154 +1,164 @@
 package io.tidemark.format.parquet.write;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Physical;
+import io.tidemark.format.parquet.page.Hybrid;
+import io.tidemark.format.parquet.page.LittleEndian;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PlainValues;
 import java.io.IOException;
-import java.util.function.Supplier;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.column.Encoding;
-import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.page.PageWriter;
-import org.apache.parquet.column.statistics.SizeStatistics;
-import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.column.statistics.geospatial.GeospatialStatistics;
-import org.apache.parquet.io.api.Binary;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds one of parquet-java's column writers, and collects the pages that it makes. */
-final class LeafWriter implements PageWriter {
-    private static final int MAX_BOUND_BYTES = 64;
+/**
+ * Cuts one stored column of a row group into version 1 pages. Values gather in PLAIN layout; a full page becomes
+ * dictionary ids if the chunk's first page showed that this pays, and the dictionary still has room.
+ */
+final class LeafWriter {
+    /** A fetch reads and decodes one page of each column. */
+    private static final int PAGE_BYTES = 8 << 10;
+
+    private static final int DICTIONARY_PAGE_PLAIN_BYTES = 64 << 10;
+    private static final int PAGE_ENTRIES = 4096;
+    private static final int LEAST_DICTIONARY_VALUES = 16;
 
     private final Leaf leaf;
+    private final int width;
     private final ChunkBuffer chunk;
-    private final Statistics<?> statistics;
-    private final Supplier<ColumnWriter> opener;
-    private @Nullable ColumnWriter writer;
+    private final Bounds bounds;
+    private final Bytes plain = new Bytes();
+    private final Bytes body = new Bytes();
+    private final PlainValues values = new PlainValues();
+    private int[] repetitions = new int[8];
+    private int[] definitions = new int[8];
+    private int[] ids = {};
+    private @Nullable DictionaryBuilder dictionary;
+    private boolean triesDictionary;
+    private int pageBytes = PAGE_BYTES;
+    private int entries;
+    private int valueCount;
+    private int rows;
+    private long nulls;
 
-    LeafWriter(Leaf leaf, ColumnDescriptor descriptor, Supplier<ColumnWriter> opener) {
+    LeafWriter(Leaf leaf) {
         this.leaf = leaf;
+        this.width = leaf.width();
         this.chunk = new ChunkBuffer(leaf);
-        this.statistics = Statistics.createStats(descriptor.getPrimitiveType());
-        this.opener = opener;
+        this.bounds = new Bounds(leaf);
+        this.triesDictionary = leaf.physical() != Physical.BOOLEAN;
     }
 
     /** A boolean, an integer, or the bits of a float. */
     void writeNumber(long bits, int repetition) {
-        int definition = leaf.maxDefinition();
-        switch (leaf.physical()) {
-            case BOOLEAN -> writer().write(bits != 0, repetition, definition);
-            case INT32 -> writer().write((int) bits, repetition, definition);
-            case FLOAT -> writer().write(Float.intBitsToFloat((int) bits), repetition, definition);
-            case DOUBLE -> writer().write(Double.longBitsToDouble(bits), repetition, definition);
-            default -> writer().write(bits, repetition, definition);
-        }
+        addEntry(repetition, leaf.maxDefinition());
+        plain.putNumber(bits, width);
+        valueCount++;
     }
 
     void writeBytes(byte[] value, int repetition) {
-        writer().write(Binary.fromReusedByteArray(value), repetition, leaf.maxDefinition());
+        addEntry(repetition, leaf.maxDefinition());
+        if (width == 0) {
+            plain.putNumber(value.length, Integer.BYTES);
+        }
+        plain.put(value, 0, value.length);
+        valueCount++;
     }
 
     void writeNull(int repetition, int definition) {
-        writer().writeNull(repetition, definition);
+        addEntry(repetition, definition);
+        nulls++;
     }
 
-    ChunkBuffer chunk() {
-        return chunk;
+    long sizeInBytes() {
+        return chunk.sizeInBytes() + plain.size();
     }
 
-    org.apache.parquet.format.Statistics statistics() {
-        org.apache.parquet.format.Statistics stored =
-                new org.apache.parquet.format.Statistics().setNull_count(statistics.getNumNulls());
-        boolean floating = leaf.physical() == Physical.FLOAT || leaf.physical() == Physical.DOUBLE;
-        if (statistics.hasNonNullValue() && !floating && statistics.isSmallerThan(2 * MAX_BOUND_BYTES)) {
-            stored.setMin_value(statistics.getMinBytes()).setMax_value(statistics.getMaxBytes());
+    void finish(FileWriter file) throws IOException {
+        endPage();
+        if (dictionary != null) {
+            values.wrap(dictionary.plain().view(), width, dictionary.count());
+            bounds.include(values);
+            chunk.addDictionary(dictionary.plain(), dictionary.count());
         }
-        return stored;
+        file.addChunk(chunk, bounds.statistics(nulls));
     }
 
-    private ColumnWriter writer() {
-        if (writer == null) {
-            writer = opener.get();
+    private void addEntry(int repetition, int definition) {
+        if (repetition == 0) {
+            if (plain.size() >= pageBytes || entries >= PAGE_ENTRIES) {
+                endPage();
+            }
+            rows++;
         }
-        return writer;
+        if (entries == definitions.length) {
+            growLevels();
+        }
+        repetitions[entries] = repetition;
+        definitions[entries++] = definition;
     }
 
-    @Override
-    public void writePage(
-            BytesInput bytes,
-            int values,
-            int rows,
-            Statistics<?> pageStatistics,
-            SizeStatistics sizes,
-            GeospatialStatistics geospatial,
-            Encoding repetitions,
-            Encoding definitions,
-            Encoding encoding)
-            throws IOException {
-        writePage(bytes, values, rows, pageStatistics, repetitions, definitions, encoding);
+    private void growLevels() {
+        if (entries >= Page.MAX_ENTRIES) {
+            throw ErrorCode.TOO_LARGE.error("Cannot write " + entries + " values to one column of one row");
+        }
+        repetitions = Arrays.copyOf(repetitions, Math.min(Page.MAX_ENTRIES, entries * 4));
+        definitions = Arrays.copyOf(definitions, repetitions.length);
     }
 
-    @Override
-    @SuppressWarnings("deprecation")
-    public void writePage(
-            BytesInput bytes,
-            int values,
-            int rows,
-            Statistics<?> pageStatistics,
-            Encoding repetitions,
-            Encoding definitions,
-            Encoding encoding)
-            throws IOException {
-        statistics.mergeStatistics(pageStatistics);
-        byte[] body = bytes.toByteArray();
-        chunk.addData(body, body.length, values, rows, encoding.usesDictionary());
+    private void endPage() {
+        body.truncate(0);
+        putLevels(repetitions, leaf.maxRepetition());
+        putLevels(definitions, leaf.maxDefinition());
+        values.wrap(plain.view(), width, valueCount);
+        boolean usesDictionary = triesDictionary && valueCount > 0 && putIds();
+        if (!usesDictionary) {
+            putPlain();
+        }
+        chunk.addData(body, entries, rows, usesDictionary);
+        pageBytes = usesDictionary ? DICTIONARY_PAGE_PLAIN_BYTES : PAGE_BYTES;
+        plain.truncate(0);
+        entries = 0;
+        valueCount = 0;
+        rows = 0;
     }
 
-    @Override
-    @SuppressWarnings("deprecation")
-    public void writeDictionaryPage(DictionaryPage page) throws IOException {
-        byte[] body = page.getBytes().toByteArray();
-        chunk.addDictionary(body, body.length, page.getDictionarySize());
+    private void putLevels(int[] levels, int maxLevel) {
+        if (maxLevel > 0) {
+            int lengthAt = body.size();
+            body.putNumber(0, Integer.BYTES);
+            body.putRun(levels, entries, Hybrid.bitWidth(maxLevel));
+            LittleEndian.putInt(body.array(), lengthAt, body.size() - lengthAt - Integer.BYTES);
+        }
     }
 
-    @Override
-    @SuppressWarnings("deprecation")
-    public void writePage(
-            BytesInput bytes,
-            int values,
-            Statistics<?> pageStatistics,
-            Encoding repetitions,
-            Encoding definitions,
-            Encoding encoding) {
-        throw new UnsupportedOperationException("Pages need a row count");
+    private void putPlain() {
+        if (leaf.physical() == Physical.BOOLEAN) {
+            int[] bits = new int[valueCount];
+            Arrays.setAll(bits, i -> plain.array()[i]);
+            body.putBits(bits, valueCount, 1);
+        } else {
+            bounds.include(values);
+            body.put(plain.array(), 0, plain.size());
+        }
     }
 
-    @Override
-    public void writePageV2(
-            int rows,
-            int nulls,
-            int values,
-            BytesInput repetitions,
-            BytesInput definitions,
-            Encoding encoding,
-            BytesInput data,
-            Statistics<?> pageStatistics) {
-        throw new UnsupportedOperationException("Only version 1 pages are written");
-    }
-
-    @Override
-    public long getMemSize() {
-        return chunk.sizeInBytes();
-    }
-
-    @Override
-    public long allocatedSize() {
-        return chunk.sizeInBytes();
-    }
-
-    @Override
-    public String memUsageString(String prefix) {
-        return prefix + chunk.sizeInBytes();
+    private boolean putIds() {
+        triesDictionary = false;
+        if (dictionary == null && valueCount < LEAST_DICTIONARY_VALUES) {
+            return false;
+        }
+        DictionaryBuilder builder = dictionary == null ? new DictionaryBuilder(leaf) : dictionary;
+        ids = ids.length < valueCount ? new int[definitions.length] : ids;
+        // If most of the first page is distinct, the rest will be too.
+        if (!builder.encode(values, ids) || (dictionary == null && builder.count() > valueCount * 3L / 4)) {
+            return false;
+        }
+        dictionary = builder;
+        triesDictionary = true;
+        int bitWidth = Math.max(1, Hybrid.bitWidth(builder.count() - 1));
+        body.putNumber(bitWidth, 1);
+        body.putRun(ids, valueCount, bitWidth);
+        return true;
     }
 }
