@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -29,7 +30,8 @@ public final class Read {
 
     /** The last instant at or before this time. */
     public Read atTime(Instant time) {
-        return new Read(json().put("at_time", time.toString()));
+        return new Read(
+                json().put("at_time", time.truncatedTo(ChronoUnit.MICROS).toString()));
     }
 
     public Read columns(String... names) {

@@ -9,6 +9,7 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ import picocli.CommandLine.Parameters;
 public final class LookupCommand extends ReadingCommand {
     @Parameters(index = "1", paramLabel = "INDEX", description = "The index's name.")
     private String name;
+
+    @Parameters(
+            index = "2..*",
+            paramLabel = "VALUE",
+            description = "Rows that equal any of these. On several columns, a JSON array.")
+    private List<String> values = new ArrayList<>();
 
     @Mixin
     private MatchOptions condition;
@@ -50,7 +57,7 @@ public final class LookupCommand extends ReadingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         Index index = table.index(name);
-        Match match = condition.match(terminal(), index);
+        Match match = condition.match(values, terminal(), index);
         Read read = lookupRead();
         if (count) {
             Count counted = index.count(match, read);

@@ -13,15 +13,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The options that say what a lookup asks for. */
 final class MatchOptions {
-    @Parameters(
-            index = "2..*",
-            paramLabel = "VALUE",
-            description = "Rows that equal any of these. On several columns, a JSON array.")
-    private List<String> values = new ArrayList<>();
 
     @Option(names = "--values-from", paramLabel = "FILE", description = "The values, one a line.")
     private @Nullable Path valuesFile;
@@ -40,11 +34,12 @@ final class MatchOptions {
 
     private @Nullable Boolean severalColumns;
 
-    Match match(Terminal terminal, Index index) {
+    Match match(List<String> values, Terminal terminal, Index index) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(
-                    allValues(terminal).stream().map(text -> value(text, index)).toList()));
+            given.add(Match.in(allValues(values, terminal).stream()
+                    .map(text -> value(text, index))
+                    .toList()));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, index)));
@@ -61,7 +56,7 @@ final class MatchOptions {
         return given.getFirst();
     }
 
-    private List<String> allValues(Terminal terminal) {
+    private List<String> allValues(List<String> values, Terminal terminal) {
         if (valuesFile == null) {
             return values;
         }

@@ -1,0 +1,226 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.common.ExitCode;
+import io.tidemark.node.Node;
+import io.tidemark.node.NodeOptions;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands against a real node that wants a token. */
+class CommandsTest {
+    private static final String PARCELS = "id,postcode,grams\n1,SW1A 1AA,100\n2,00501,200\n3,,300\n4,\"\",400\n";
+
+    @TempDir
+    static Path folder;
+
+    private static Node node;
+    private static Shell shell;
+
+    @BeforeAll
+    static void start() throws IOException {
+        Path lake = Files.createDirectory(folder.resolve("lake"));
+        node = Node.start(NodeOptions.parse(List.of(
+                        "--store",
+                        folder.resolve("store").toString(),
+                        "--allow",
+                        lake.toString(),
+                        "--listen",
+                        "127.0.0.1:0",
+                        "--slots",
+                        "2"))
+                .withEnvironment(Map.of("TIDEMARK_TOKEN", "sesame")));
+        shell = new Shell(folder, Map.of("TIDEMARK_SERVER", node.url(), "TIDEMARK_TOKEN", "sesame"));
+        shell.save("parcels.csv", PARCELS);
+    }
+
+    @AfterAll
+    static void stop() {
+        node.close();
+    }
+
+    @Test
+    void lookupsFollowUpsertsAndDeletesAndStillSeeOlderInstants() {
+        long loaded = load("live");
+        assertThat(shell.ok("index create live postcode").out()).contains("ready", "tidemark lookup live postcode");
+        shell.ok("write live - --format jsonl --direct", "{\"id\": 1, \"postcode\": \"SW1H 0BD\"}");
+        shell.ok("delete live --key 2");
+
+        assertThat(shell.rows("lookup live postcode --prefix SW1")).containsExactly("1,SW1H 0BD,");
+        assertThat(shell.rows("lookup live postcode 00501 'SW1A 1AA'")).isEmpty();
+        assertThat(shell.rows("lookup live postcode 00501 'SW1A 1AA' --at " + loaded))
+                .containsExactly("1,SW1A 1AA,100", "2,00501,200");
+        assertThat(shell.rows("lookup live postcode --null --columns id")).containsExactly("3");
+        assertThat(shell.rows("lookup live postcode '' --columns id")).containsExactly("4");
+        assertThat(shell.ok("lookup live postcode --from A --to T --count").lines())
+                .containsExactly("1");
+        assertThat(shell.ok("lookup live postcode --null --explain").err()).contains("1 row at instant", "index read");
+        assertThat(shell.rows("scan live --at " + Instant.now().plusSeconds(1))).hasSize(3);
+        assertThat(shell.ok("timeline live --json").json().path("events").findValuesAsText("instant"))
+                .contains("" + loaded);
+
+        shell.ok("compact live");
+        shell.ok("clean live --retain 0s");
+        assertThat(shell.ok("index verify live postcode").out()).contains("is exact", "3 rows");
+        shell.fails(ExitCode.EXPIRED, "scan live --at " + loaded, "tidemark:");
+    }
+
+    @Test
+    void aFolderOfParquetBecomesATableWithoutACopy() throws IOException {
+        load("source");
+        Files.createDirectories(folder.resolve("lake/may 1/deep"));
+        shell.ok("scan source -o 'lake/may 1/deep/a.parquet'");
+        shell.save("lake/may 1/_SUCCESS", "");
+
+        assertThat(shell.ok("import imported 'lake/may 1' --key id").out())
+                .contains("Created imported", "4 stored rows in 1 file");
+        shell.ok("index create imported id");
+        assertThat(shell.rows("lookup imported id 2")).containsExactly("2,00501,200");
+        shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1'", "a.parquet");
+        shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1' --key grams", "already exists");
+        shell.fails(ExitCode.INVALID, "import other parcels.csv", "--allow");
+
+        shell.fails(ExitCode.INVALID, "table drop imported", "--yes");
+        shell.ok("table drop imported --yes");
+        assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other");
+        assertThat(folder.resolve("lake/may 1/deep/a.parquet")).exists();
+    }
+
+    @Test
+    void everyFileFormatRoundTrips() {
+        load("original");
+        shell.ok(
+                "write original - --format jsonl",
+                "{\"id\": 5, \"postcode\": \"=1+1\"}\n{\"id\": 6, \"postcode\": \"'-\\n\"}");
+        List<String> expected =
+                shell.ok("scan original --format jsonl").out().lines().sorted().toList();
+        for (String format : List.of("csv", "jsonl", "parquet")) {
+            shell.ok("scan original -o copy." + format);
+            shell.ok("table create copy_" + format + " --from copy." + format);
+            shell.ok("write copy_" + format + " copy." + format);
+            assertThat(shell.ok("scan copy_" + format + " --format jsonl").lines())
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
+        assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400", "5,'=1+1,");
+        assertThat(shell.rows("scan original --raw-text")).contains("5,=1+1,");
+    }
+
+    @Test
+    void aBadLineInAnyFileCommitsNothing() throws IOException {
+        shell.ok("table create strict id:long postcode:string grams:int");
+        shell.save("bad.csv", "id,grams\n1,2\n2,heavy\n");
+        shell.fails(ExitCode.INVALID, "write strict parcels.csv bad.csv", "bad.csv", "line 3", "'grams'", "'heavy'");
+        shell.fails(ExitCode.INVALID, "write strict absent.csv", "absent.csv");
+        shell.fails(ExitCode.INVALID, "write strict -", "--format");
+        shell.fails(ExitCode.INVALID, "delete strict --key 1", "no record key");
+        assertThat(shell.rows("scan strict")).isEmpty();
+
+        JsonNode first =
+                shell.ok("write strict parcels.csv --request-id once --json").json();
+        assertThat(shell.ok("write strict parcels.csv --request-id once --json").json())
+                .isEqualTo(first);
+        assertThat(shell.rows("scan strict")).hasSize(4);
+    }
+
+    @Test
+    void valuesOfSeveralColumnsAreArraysAndPagesStayOnOneInstant() {
+        shell.ok("table create events parcel:string seq:int --key parcel,seq");
+        shell.ok("write events - --format csv", "parcel,seq\na,1\na,2\na,3\n[b],1\n");
+        shell.ok("index create events parcel,seq --layout sorted");
+        shell.ok("index create events parcel");
+        assertThat(shell.rows("lookup events parcel_seq '[\"a\", 2]'")).containsExactly("a,2");
+        assertThat(shell.rows("lookup events parcel [b]")).containsExactly("[b],1");
+
+        JsonNode page = shell.ok("lookup events parcel a --limit 2 --json").json();
+        shell.ok("delete events --key '[\"a\", 3]'");
+        assertThat(shell.rows(
+                        "lookup events parcel a --after " + page.path("next").asText()))
+                .containsExactly("a,3");
+        assertThat(shell.rows("lookup events parcel a")).containsExactly("a,1", "a,2");
+    }
+
+    @Test
+    void aDetachedBuildCanBeSlowedSpedUpAndAborted() {
+        shell.ok("table create slow n:long");
+        String rows =
+                IntStream.range(0, 2000).mapToObj(Integer::toString).collect(Collectors.joining("\n", "n\n", "\n"));
+        shell.ok("write slow - --format csv", rows);
+        shell.ok("index create slow n --name aborted --detach --max-rows-per-second 1");
+        shell.fails(ExitCode.CONFLICT, "lookup slow aborted 1", "index status");
+        shell.ok("index abort slow aborted");
+        shell.fails(ExitCode.CONFLICT, "index status slow aborted --wait", "failed");
+        shell.ok("index drop slow aborted");
+
+        shell.ok("index create slow n --detach --max-rows-per-second 1");
+        assertThat(shell.ok("index limit slow n none").out()).contains("no limit");
+        JsonNode ready = shell.ok("index status slow n --wait --json").json();
+        assertThat(ready.path("state").asText()).isEqualTo("ready");
+        assertThat(ready.path("lock_ms").path("final").isNumber()).isTrue();
+        assertThat(shell.ok("index list slow").lines()).hasSize(2);
+        assertThat(shell.ok("index status slow n").out()).contains("2,000 of 2,000 rows");
+    }
+
+    @Test
+    void tablesForPeopleCannotSteerTheTerminal() {
+        shell.ok("table create notes n:int");
+        shell.ok("table add-column notes text:string");
+        shell.ok(
+                "write notes - --format jsonl",
+                "{\"n\":1,\"text\":\"a\\u001b[2J\\nb\"}{\"n\":22}{\"n\":3,\"text\":\"null\"}");
+        assertThat(shell.ok("scan notes").lines())
+                .containsExactly("n   text", "1   a\\u001b[2J\\nb", "22  null", "3   \"null\"");
+        assertThat(shell.ok("table show notes").out()).contains("3 stored rows", "text    string");
+    }
+
+    @Test
+    void eachKindOfFailureHasItsStatusAndSaysWhatToDo() throws IOException {
+        shell.save("kept.csv", "kept");
+        shell.fails(ExitCode.NOT_FOUND, "scan absent -o kept.csv", "table list");
+        assertThat(folder.resolve("kept.csv")).hasContent("kept");
+        shell.fails(ExitCode.NOT_FOUND, "scan absent --json", "{\"error\":\"not_found\"");
+        shell.fails(ExitCode.INVALID, "scan", "TABLE", "--help");
+        shell.fails(ExitCode.INVALID, "lookup t i a --null", "one condition");
+        shell.fails(ExitCode.INVALID, "scan t --at yesterday", "zone");
+        new Shell(folder, Map.of("TIDEMARK_SERVER", node.url()))
+                .fails(ExitCode.UNAUTHORIZED, "table list", "TIDEMARK_TOKEN");
+        shell.fails(ExitCode.UNAVAILABLE, "table list --dir nowhere", "cluster up");
+    }
+
+    @Test
+    void theJavaExampleRuns() throws IOException, InterruptedException {
+        ProcessBuilder example = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--class-path",
+                        System.getProperty("java.class.path"),
+                        "../examples/java-client/src/main/java/example/Parcels.java",
+                        node.url())
+                .redirectErrorStream(true);
+        example.environment().putAll(shell.environment());
+        Process process = example.start();
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
+                .contains("now: [1, SW1H 0BD]", "before: [1, SW1A 1AA]", "before: [2, SW1P 3PA]")
+                .doesNotContain("now: [2, SW1P 3PA]");
+        assertThat(process.waitFor()).isZero();
+    }
+
+    private static long load(String table) {
+        shell.ok("table create " + table + " --from parcels.csv --key id");
+        return shell.ok("write " + table + " parcels.csv --json")
+                .json()
+                .path("instant")
+                .asLong();
+    }
+}
