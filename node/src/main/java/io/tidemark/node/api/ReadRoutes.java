@@ -26,14 +26,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Scans, lookups, and the check of one against the other. */
-public final class ReadRoutes {
-    private final Server server;
-
-    public ReadRoutes(Server server) {
-        this.server = server;
-    }
-
-    public List<Route> routes() {
+record ReadRoutes(Server server) {
+    List<Route> routes() {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
                         .withQuery("at", "at_time", "columns", "limit", "after"),
@@ -48,7 +42,7 @@ public final class ReadRoutes {
                 exchange.query("columns").map(names -> List.of(names.split(",", -1))),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
-        try (Answer answer = server.reader(Paths.table(exchange)).scan(options)) {
+        try (Answer answer = read(exchange, reader -> reader.scan(options))) {
             reply.send(answer, false, false);
         }
     }
@@ -70,27 +64,18 @@ public final class ReadRoutes {
                 "addresses",
                 "explain");
         RowReply reply = new RowReply(exchange);
-        ReadOptions options = options(
-                instant(exchange, request.integer("at", 0), request.optionalText("at_time")),
-                request.optionalTexts("columns"),
-                request.integer("limit", 0),
-                request.optionalText("after"));
-        boolean explain = request.flag("explain");
+        ReadOptions options = lookupOptions(exchange, request);
+        boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
             throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");
         }
-        if (request.flag("addresses")) {
-            refuseTogether(request, "addresses", "columns");
-            options = options.withAddresses();
-        }
-        if (explain) {
-            options = options.withExplain();
-        }
-        TableReader reader = server.reader(Paths.table(exchange));
+
         Function<List<Column>, Condition> condition = columns -> Conditions.parse(request, columns);
         if (request.flag("count")) {
-            refuseTogether(request, "count", "columns", "after");
-            Count count = reader.count(Paths.index(exchange), condition, options);
+            if (options.columns() != null || options.after() != null || options.addresses()) {
+                throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
+            }
+            Count count = read(exchange, reader -> reader.count(Paths.index(exchange), condition, options));
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
                     .put("count", count.count())
@@ -99,14 +84,29 @@ public final class ReadRoutes {
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
-        try (Answer answer = reader.lookup(Paths.index(exchange), condition, options)) {
+        try (Answer answer = read(exchange, reader -> reader.lookup(Paths.index(exchange), condition, options))) {
             reply.send(answer, true, explain);
         }
     }
 
     private Verification verify(Exchange exchange) {
         Long at = exchange.fields("at").integer("at", 0).orElse(null);
-        return server.reader(Paths.table(exchange)).verify(Paths.index(exchange), at);
+        return read(exchange, reader -> reader.verify(Paths.index(exchange), at));
+    }
+
+    private <T> T read(Exchange exchange, Function<TableReader, T> question) {
+        String table = Paths.table(exchange);
+        return CurrentTable.call(server, table, () -> question.apply(server.reader(table)));
+    }
+
+    private ReadOptions lookupOptions(Exchange exchange, Fields request) {
+        ReadOptions options = options(
+                instant(exchange, request.integer("at", 0), request.optionalText("at_time")),
+                request.optionalTexts("columns"),
+                request.integer("limit", 0),
+                request.optionalText("after"));
+        options = request.flag("addresses") ? options.withAddresses() : options;
+        return request.flag("explain") ? options.withExplain() : options;
     }
 
     private static ReadOptions options(
@@ -131,13 +131,5 @@ public final class ReadRoutes {
                         "Table '" + table.name() + "' retains no instant from " + moment + " or before"));
         // No rows change between one event and the next, so the oldest instant stands in for the last event before it.
         return Optional.of(Math.max(found, table.horizon()));
-    }
-
-    private static void refuseTogether(Fields request, String given, String... others) {
-        for (String other : others) {
-            if (request.value(other).isPresent()) {
-                throw ErrorCode.INVALID.error("Invalid lookup: " + given + " does not go with " + other);
-            }
-        }
     }
 }

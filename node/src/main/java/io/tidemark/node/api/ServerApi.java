@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.server.Server;
+import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
@@ -26,6 +27,7 @@ public record ServerApi(
                         new WriteRoutes(context, server, spool, latencies).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new ReadRoutes(server).routes(),
+                        new IcebergRoutes(new IcebergCatalog(context, server, imports)).routes(),
                         new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
                         List.of(
                                 Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),

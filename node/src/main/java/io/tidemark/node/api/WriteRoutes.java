@@ -64,8 +64,9 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
                 request.flag("upsert"));
         Scheduler clock = context.scheduler();
         long startNanos = clock.nanoTime();
-        long instant = server.execute(Paths.table(exchange), commit);
-        latencies.record(Paths.table(exchange), clock.nowMillis(), clock.since(startNanos));
+        String table = Paths.table(exchange);
+        long instant = CurrentTable.call(server, table, () -> server.execute(table, commit));
+        latencies.record(table, clock.nowMillis(), clock.since(startNanos));
         return Map.of("instant", instant);
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -52,32 +53,32 @@ final class Dispatcher extends Handler.Abstract {
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         String name = "none";
+        Function<TidemarkException, byte[]> errorBody = Json::error;
         try {
-            RouteTable.Match match = route(request);
+            String path = Request.getPathInContext(request);
+            RouteTable.Match match = routes().find(request.getMethod(), path).orElse(null);
+            if (match == null) {
+                guard.check(request);
+                throw ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path);
+            }
             name = match.route().method() + " " + match.route().path();
+            errorBody = match.route().errorBody();
+            if (!match.route().open()) {
+                guard.check(request);
+            }
             run(match, request, response);
             record(request, new Outcome(name, response.getStatus()));
             callback.succeeded();
         } catch (IOException | RuntimeException | StackOverflowError e) {
             TidemarkException error = Failures.classify(e);
             record(request, new Outcome(name, error.code().httpStatus()));
-            Failures.report(response, error, callback);
+            Failures.report(response, error, errorBody.apply(error), callback);
         }
         return true;
     }
 
-    private RouteTable.Match route(Request request) {
-        RouteTable table = routes;
-        if (table == null) {
-            throw ErrorCode.UNAVAILABLE.error("This node is starting");
-        }
-        String path = Request.getPathInContext(request);
-        Optional<RouteTable.Match> match = table.find(request.getMethod(), path);
-        if (match.isEmpty() || !match.get().route().open()) {
-            guard.check(request);
-        }
-        return match.orElseThrow(
-                () -> ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path));
+    private RouteTable routes() {
+        return Optional.ofNullable(routes).orElseThrow(() -> ErrorCode.UNAVAILABLE.error("This node is starting"));
     }
 
     private void run(RouteTable.Match match, Request request, Response response) throws IOException {

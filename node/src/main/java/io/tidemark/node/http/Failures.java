@@ -42,7 +42,7 @@ final class Failures {
         return ErrorCode.INTERNAL.error("Internal error: " + failure + ". The server's log has more.", failure);
     }
 
-    static void report(Response response, TidemarkException error, Callback callback) {
+    static void report(Response response, TidemarkException error, byte[] body, Callback callback) {
         Request request = response.getRequest();
         String what = request.getMethod() + " " + request.getHttpURI().getPath();
         if (error.code() == ErrorCode.INTERNAL) {
@@ -51,7 +51,7 @@ final class Failures {
             LOG.warn("{} failed: {}", what, error.getMessage());
         }
         if (response.isCommitted()) {
-            cut(response, error, callback);
+            cut(response, error, body, callback);
             return;
         }
         response.reset();
@@ -59,7 +59,7 @@ final class Failures {
         if (error.code() == ErrorCode.UNAUTHORIZED) {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         }
-        send(response, error.code(), error.getMessage(), callback);
+        send(response, body, callback);
     }
 
     /** Answers the requests that Jetty itself refuses, such as one with a malformed path. */
@@ -71,21 +71,22 @@ final class Failures {
             default -> ErrorCode.INVALID;
         };
         response.setStatus(code.httpStatus());
-        send(response, code, "Cannot take the request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE), callback);
+        String message = "Cannot take the request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+        send(response, Json.error(code.error(message)), callback);
         return true;
     }
 
-    private static void send(Response response, ErrorCode code, String message, Callback callback) {
+    private static void send(Response response, byte[] body, Callback callback) {
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
-        response.write(true, ByteBuffer.wrap(Json.error(code, message)), callback);
+        response.write(true, ByteBuffer.wrap(body), callback);
     }
 
     /** Unfinished JSON stays invalid with the error after it. In CSV the error could pass for a row. */
-    private static void cut(Response response, TidemarkException error, Callback callback) {
+    private static void cut(Response response, TidemarkException error, byte[] body, Callback callback) {
         if (Json.MEDIA_TYPE.equals(response.getHeaders().get(HttpHeader.CONTENT_TYPE))) {
             try {
                 Content.Sink.write(response, false, ByteBuffer.wrap(new byte[] {'\n'}));
-                Content.Sink.write(response, false, ByteBuffer.wrap(Json.error(error.code(), error.getMessage())));
+                Content.Sink.write(response, false, ByteBuffer.wrap(body));
             } catch (IOException | RuntimeException gone) {
                 error.addSuppressed(gone);
             }

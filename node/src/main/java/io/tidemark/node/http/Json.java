@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -36,8 +37,8 @@ public final class Json {
         }
     }
 
-    public static byte[] error(ErrorCode code, String message) {
-        return bytes(object().put("error", code.wireName()).put("message", message));
+    static byte[] error(TidemarkException error) {
+        return bytes(object().put("error", error.code().wireName()).put("message", error.getMessage()));
     }
 
     /** An empty body is an empty object. */

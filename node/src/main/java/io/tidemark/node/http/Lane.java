@@ -11,6 +11,8 @@ public enum Lane {
     COMMIT(512, 64L << 20, 4),
     UPLOAD(256, 4L << 30, 8),
     LOOKUP(512, 16L << 20, 16),
+    /** Iceberg clients. */
+    CATALOG(256, 16L << 20, 8),
     /** Requests that wait for a round of background work. */
     UPKEEP(64, 1L << 20, 8),
     /** Requests that read a whole table. */

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -11,7 +12,14 @@ import java.util.function.Function;
  * @param query the query parameters that it takes; a prefix route takes any
  * @param open whether it needs no token
  */
-public record Route(String method, String path, Lane lane, List<String> query, boolean open, Action action) {
+public record Route(
+        String method,
+        String path,
+        Lane lane,
+        List<String> query,
+        boolean open,
+        Function<TidemarkException, byte[]> errorBody,
+        Action action) {
     public static final String ANY_METHOD = "*";
 
     /** Replies through the exchange. The reply is complete only if this returns normally. */
@@ -21,7 +29,7 @@ public record Route(String method, String path, Lane lane, List<String> query, b
     }
 
     public static Route of(String method, String path, Lane lane, Action action) {
-        return new Route(method, path, lane, List.of(), false, action);
+        return new Route(method, path, lane, List.of(), false, Json::error, action);
     }
 
     /** A route that replies with what the function returns, as JSON. */
@@ -30,11 +38,15 @@ public record Route(String method, String path, Lane lane, List<String> query, b
     }
 
     public Route withQuery(String... names) {
-        return new Route(method, path, lane, List.of(names), open, action);
+        return new Route(method, path, lane, List.of(names), open, errorBody, action);
     }
 
     public Route withoutToken() {
-        return new Route(method, path, lane, query, true, action);
+        return new Route(method, path, lane, query, true, errorBody, action);
+    }
+
+    public Route withErrorBody(Function<TidemarkException, byte[]> json) {
+        return new Route(method, path, lane, query, open, json, action);
     }
 
     boolean isPrefix() {
