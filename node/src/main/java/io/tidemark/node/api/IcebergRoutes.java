@@ -1,7 +1,7 @@
 package io.tidemark.node.api;
 
-import io.tidemark.client.http.Json;
-import io.tidemark.engine.dispatch.Lane;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Reply;
 import io.tidemark.node.http.Exchange;
