@@ -41,6 +41,9 @@ public final class KeyBuffer {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final int SHORT_BYTES = 2 * Long.BYTES;
+
     private byte[] bytes = new byte[64];
     private int[] offsets = new int[4];
     private int size;
@@ -140,8 +143,7 @@ public final class KeyBuffer {
             if (length == 0 || source[start] == 0) {
                 bytes[size++] = 0;
             }
-            System.arraycopy(source, start, bytes, size, length);
-            size += length;
+            size = copy(source, start, length, bytes, size);
         } else {
             putEscaped(source, start, length);
         }
@@ -152,8 +154,27 @@ public final class KeyBuffer {
         int start = source.offsets[index];
         int length = source.offsets[index + 1] - start;
         reserve(length);
-        System.arraycopy(source.bytes, start, bytes, size, length);
-        size += length;
+        size = copy(source.bytes, start, length, bytes, size);
+    }
+
+    /** Replaces the contents with keys made of the same-numbered keys of each part. */
+    public void join(KeyBuffer[] parts) {
+        clear();
+        int keys = parts[0].count;
+        reserve(Arrays.stream(parts).mapToLong(KeyBuffer::sizeInBytes).sum());
+        int[] ends = offsets.length > keys ? offsets : new int[keys + 1];
+        byte[] target = bytes;
+        int end = 0;
+        for (int i = 0; i < keys; i++) {
+            for (KeyBuffer part : parts) {
+                int start = part.offsets[i];
+                end = copy(part.bytes, start, part.offsets[i + 1] - start, target, end);
+            }
+            ends[i + 1] = end;
+        }
+        offsets = ends;
+        size = end;
+        count = keys;
     }
 
     /**
@@ -253,14 +274,8 @@ public final class KeyBuffer {
         begin(2L * length + 1, false);
         byte[] target = bytes;
         int end = size;
-        int lowest = 0;
-        // Most text needs no escape, and finding that out with no branch is cheaper than copying byte by byte.
-        for (int i = start; i < start + length; i++) {
-            lowest |= (source[i] & 0xFE) - 1;
-        }
-        if (lowest >= 0) {
-            System.arraycopy(source, start, target, end, length);
-            end += length;
+        if (!needsEscape(source, start, start + length)) {
+            end = copy(source, start, length, target, end);
         } else {
             for (int i = start; i < start + length; i++) {
                 byte next = source[i];
@@ -273,6 +288,31 @@ public final class KeyBuffer {
         }
         target[end] = TERMINATOR;
         size = end + 1;
+    }
+
+    private static boolean needsEscape(byte[] source, int start, int end) {
+        long borrows = 0;
+        int i = start;
+        // Subtracting 2 from each byte of a word sets a top bit that was clear only if some byte is 0 or 1.
+        for (; i <= end - Long.BYTES; i += Long.BYTES) {
+            long word = (long) WORDS.get(source, i);
+            borrows |= (word - 0x0202020202020202L) & ~word;
+        }
+        for (; i < end; i++) {
+            borrows |= (source[i] - 2) & ~source[i];
+        }
+        return (borrows & 0x8080808080808080L) != 0;
+    }
+
+    /** Returns the end in the target. Short keys move as two whole words, which spares a branch on their length. */
+    private static int copy(byte[] source, int start, int length, byte[] target, int offset) {
+        if (length <= SHORT_BYTES && start <= source.length - SHORT_BYTES && offset <= target.length - SHORT_BYTES) {
+            WORDS.set(target, offset, (long) WORDS.get(source, start));
+            WORDS.set(target, offset + Long.BYTES, (long) WORDS.get(source, start + Long.BYTES));
+        } else {
+            System.arraycopy(source, start, target, offset, length);
+        }
+        return offset + length;
     }
 
     private void begin(long valueBytes, boolean last) {

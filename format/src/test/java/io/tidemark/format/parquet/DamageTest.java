@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,16 +31,22 @@ class DamageTest {
     @Test
     void noFlippedBitOfOurOwnFilesChangesAnAnswer() {
         Random random = new Random(1);
-        List<Object[]> rows = IntStream.range(0, 2_200)
+        List<Object[]> rows = IntStream.range(0, 8_300)
                 .mapToObj(i -> new Object[] {random.nextLong(), i % 9 == 0 ? null : "s" + i % 5, List.of(i % 3)})
                 .toList();
         ParquetSource source = fixture.write("own", columns, rows);
         byte[] bytes = fixture.store.get("own");
-        int[] positions = {0, 1_023, 1_024, 1_500, 2_199};
+        int[] positions = {0, 4_095, 4_096, 5_000, 8_299};
         List<Function<ParquetReader, Object>> reads = List.of(
                 reader -> Fixture.comparable(reader.fetch(columns, positions)),
-                reader -> Fixture.comparable(reader.fetch(columns, new int[] {1_500})),
-                reader -> Fixture.keys(reader, columns.subList(0, 2)).hashCode());
+                reader -> Fixture.comparable(reader.fetch(columns, new int[] {5_000})),
+                reader -> {
+                    CRC32C digest = new CRC32C();
+                    reader.readKeys(
+                            columns.subList(0, 2),
+                            batch -> digest.update(batch.bytes(), 0, batch.offsets()[batch.count()]));
+                    return digest.getValue();
+                });
         List<Object> right = reads.stream()
                 .map(read -> read.apply(fixture.files.open(source)))
                 .toList();
@@ -47,7 +54,7 @@ class DamageTest {
         int noticed = 0;
         // Every bit of the first header and of all that follows the ids, which are random and so fill the file's start.
         int idBytes = rows.size() * Long.BYTES;
-        for (int bit = 0; bit < bytes.length * 8; bit += bit < 400 || bit > idBytes * 8 ? 1 : 101) {
+        for (int bit = 0; bit < bytes.length * 8; bit += bit < 400 || bit > idBytes * 8 ? 1 : 1_009) {
             byte[] damaged = bytes.clone();
             damaged[bit / 8] ^= (byte) (1 << bit % 8);
             fixture.store.put("own", damaged);

@@ -20,7 +20,7 @@ import org.xerial.snappy.Snappy;
 
 /** Page compression. */
 public final class Codecs {
-    private static final int ZSTD_LEVEL = 1;
+
     // A zstd context costs more to make than a small page does to code, and threads come and go, so they are pooled.
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
     private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
@@ -32,11 +32,10 @@ public final class Codecs {
     }
 
     /** Returns the compressed length. */
-    public static int compressZstd(byte[] source, int start, int length, byte[] target, int targetOffset) {
-        ZstdCompressCtx context =
-                Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+    public static int compressZstd(int level, byte[] source, int length, byte[] target) {
+        ZstdCompressCtx context = Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
         try {
-            return context.compressByteArray(target, targetOffset, target.length - targetOffset, source, start, length);
+            return context.setLevel(level).compressByteArray(target, 0, target.length, source, 0, length);
         } finally {
             COMPRESSORS.add(context);
         }

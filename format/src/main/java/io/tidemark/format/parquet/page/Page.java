@@ -43,6 +43,10 @@ public final class Page {
         return valueCount == count || definitions[entry] == maxDefinition;
     }
 
+    public int valuesAmong(int fromEntry, int toEntry) {
+        return valueCount == count ? toEntry - fromEntry : occurrences(definitions, fromEntry, toEntry, maxDefinition);
+    }
+
     public boolean usesDictionary() {
         return dictionary != null;
     }
@@ -59,6 +63,14 @@ public final class Page {
 
     int rowsStarted() {
         return rowsStarted;
+    }
+
+    static int occurrences(int[] levels, int from, int to, int level) {
+        int found = 0;
+        for (int i = from; i < to; i++) {
+            found += ((levels[i] ^ level) - 1) >>> 31;
+        }
+        return found;
     }
 
     static int[] atLeast(int[] array, int length) {

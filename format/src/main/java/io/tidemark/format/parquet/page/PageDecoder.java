@@ -115,13 +115,13 @@ final class PageDecoder {
             page.repetitions = Page.atLeast(page.repetitions, count);
             Hybrid.decode(
                     repetitions, Hybrid.bitWidth(leaf.maxRepetition()), page.repetitions, count, leaf.maxRepetition());
-            page.rowsStarted = occurrences(page.repetitions, count, 0);
+            page.rowsStarted = Page.occurrences(page.repetitions, 0, count, 0);
         }
         int max = leaf.maxDefinition();
         if (max > 0 && !Hybrid.isOneRun(definitions, max, count)) {
             page.definitions = Page.atLeast(page.definitions, count);
             Hybrid.decode(definitions, Hybrid.bitWidth(max), page.definitions, count, max);
-            page.valueCount = occurrences(page.definitions, count, max);
+            page.valueCount = Page.occurrences(page.definitions, 0, count, max);
         }
     }
 
@@ -155,14 +155,6 @@ final class PageDecoder {
             bytes[i] = (byte) ((bits.get(bits.position() + i / 8) >> (i % 8)) & 1);
         }
         return ByteBuffer.wrap(bytes);
-    }
-
-    private static int occurrences(int[] levels, int count, int level) {
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            found += levels[i] == level ? 1 : 0;
-        }
-        return found;
     }
 
     private static ByteBuffer take(ByteBuffer data, int length) {

@@ -43,8 +43,18 @@ final class Cursor {
     }
 
     void skipRows(int rows) {
-        for (int i = 0; i < rows; i++) {
-            skipThrough(0);
+        if (pages.chunk().leaf().maxRepetition() > 0) {
+            for (int i = 0; i < rows; i++) {
+                skipThrough(0);
+            }
+            return;
+        }
+        for (int left = rows; left > 0; ) {
+            requireEntry();
+            int step = Math.min(left, count - entry);
+            value += page.valuesAmong(entry, entry + step);
+            entry += step;
+            left -= step;
         }
     }
 

@@ -47,14 +47,7 @@ public final class KeyScan {
     }
 
     private KeyBatch join(int rows) {
-        KeyBuffer[] parts = columns.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new);
-        joined.clear();
-        for (int row = 0; row < rows; row++) {
-            for (KeyBuffer part : parts) {
-                joined.putEncoded(part, row);
-            }
-            joined.endKey();
-        }
+        joined.join(columns.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new));
         return joined.batch();
     }
 }

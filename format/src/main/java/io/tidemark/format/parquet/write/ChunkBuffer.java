@@ -14,12 +14,19 @@ import org.apache.parquet.format.PageType;
 
 /** The compressed pages of one chunk, held until the row group ends and their place in the file is known. */
 final class ChunkBuffer {
+    private static final int ZSTD_LEVEL = 1;
+    /** For pages after one that did not shrink: level 1 takes long to find out that data is random. */
+    private static final int ZSTD_SKIMMING_LEVEL = -100;
+
+    private static final int PAGES_BETWEEN_PROBES = 16;
+
     @SuppressWarnings("ArrayRecordComponent")
     record BufferedPage(PageHeader header, byte[] body, int firstRow) {}
 
     private final Leaf leaf;
     private final List<BufferedPage> pages = new ArrayList<>();
     private byte[] compressed = {};
+    private boolean compressible = true;
     private long bytes;
     private int rows;
 
@@ -60,7 +67,9 @@ final class ChunkBuffer {
         if (compressed.length < bound) {
             compressed = new byte[bound + bound / 8];
         }
-        int size = Codecs.compressZstd(body.array(), 0, length, compressed, 0);
+        boolean probes = compressible || pages.size() % PAGES_BETWEEN_PROBES == 0;
+        int size = Codecs.compressZstd(probes ? ZSTD_LEVEL : ZSTD_SKIMMING_LEVEL, body.array(), length, compressed);
+        compressible = size < length - length / 32;
         bytes += size;
         PageHeader header = new PageHeader(type, length, size).setCrc(PageSeal.bodyChecksum(compressed, 0, size));
         return new BufferedPage(header, Arrays.copyOf(compressed, size), firstRow);

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * dictionary ids if the chunk's first page showed that this pays, and the dictionary still has room.
  */
 final class LeafWriter {
-    /** A fetch reads and decodes one page of each column. */
-    private static final int PAGE_BYTES = 8 << 10;
+    /** A fetch decodes one page of each column, so pages of long values, which fill wide rows, are small. */
+    private static final int LONG_VALUE_PAGE_BYTES = 8 << 10;
+
+    /** Short values are the ones that get indexed, and zstd decodes pages of this size much faster. */
+    private static final int SHORT_VALUE_PAGE_BYTES = 32 << 10;
+
+    private static final int SHORT_VALUE_BYTES = 64;
 
     private static final int DICTIONARY_PAGE_PLAIN_BYTES = 64 << 10;
     private static final int PAGE_ENTRIES = 4096;
@@ -35,7 +40,7 @@ final class LeafWriter {
     private int[] ids = {};
     private @Nullable DictionaryBuilder dictionary;
     private boolean triesDictionary;
-    private int pageBytes = PAGE_BYTES;
+    private boolean usedDictionary;
     private int entries;
     private int valueCount;
     private int rows;
@@ -86,7 +91,7 @@ final class LeafWriter {
 
     private void addEntry(int repetition, int definition) {
         if (repetition == 0) {
-            if (plain.size() >= pageBytes || entries >= PAGE_ENTRIES) {
+            if (pageIsFull()) {
                 endPage();
             }
             rows++;
@@ -96,6 +101,16 @@ final class LeafWriter {
         }
         repetitions[entries] = repetition;
         definitions[entries++] = definition;
+    }
+
+    private boolean pageIsFull() {
+        int bytes = plain.size();
+        if (bytes < LONG_VALUE_PAGE_BYTES || entries >= PAGE_ENTRIES) {
+            return entries >= PAGE_ENTRIES;
+        }
+        return usedDictionary
+                ? bytes >= DICTIONARY_PAGE_PLAIN_BYTES
+                : bytes >= SHORT_VALUE_PAGE_BYTES || bytes > valueCount * SHORT_VALUE_BYTES;
     }
 
     private void growLevels() {
@@ -116,7 +131,7 @@ final class LeafWriter {
             putPlain();
         }
         chunk.addData(body, entries, rows, usesDictionary);
-        pageBytes = usesDictionary ? DICTIONARY_PAGE_PLAIN_BYTES : PAGE_BYTES;
+        usedDictionary = usesDictionary;
         plain.truncate(0);
         entries = 0;
         valueCount = 0;
