@@ -8,11 +8,40 @@
   </parent>
   <artifactId>tidemark-simulation</artifactId>
   <description>Deterministic simulation of a whole cluster</description>
+  <properties>
+    <!-- Simulated threads are the JDK's internal continuations, which a fixed release hides. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+    <continuations>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</continuations>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>${continuations}</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseParallelGC ${continuations}</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,120 @@
+package io.tidemark.simulation.check;
+
+import io.tidemark.engine.read.Answer;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.Compacted;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.timeline.change.FilesCovered;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.simulation.world.InlineScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.store.ObjectStore;
+import java.util.function.Predicate;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.core.ReadCache;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.change.RunsMerged;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Settings;
+import io.tidemark.timeline.change.Settled;
+import io.tidemark.simulation.model.TableModel;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.read.TableSource;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.engine.Transport;
+import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.simulation.world.World;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+/** Reads the table between two steps, with no faults and no time passing, and compares it with the model. */
+final class Auditor implements TableSource {
+    private final Dice dice;
+    private final TableModel model;
+    private final Predicate<String> sabotaged;
+    private final TableReader reader;
+    private TableState state = TableState.UNBORN;
+
+    Auditor(World world, ObjectStore objects, TableModel model, Predicate<String> sabotaged) {
+        Scheduler scheduler = new InlineScheduler(world);
+        Transport none = (url, message, timeout) -> {
+            throw new Violation("A read called another server");
+        };
+        this.dice = world.dice();
+        this.model = model;
+        this.sabotaged = sabotaged;
+        this.reader = new TableReader(
+                new NodeContext(scheduler, objects, new ReadCache(scheduler, Long.MAX_VALUE), none, new CompositeMeterRegistry(), Settings.DEFAULT),
+                this);
+    }
+
+    /** Checks what the record could have changed, at the latest instant or at a random retained one. */
+    void afterRecord(Change change, TableState after) {
+        state = after;
+        switch (change) {
+            case Committed _ -> audit(after.instant());
+            case Compacted _, VectorsGrown _, Settled _, Cleaned _ -> audit(anyInstant());
+            case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
+            case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
+            case RunDiscarded discarded -> lookUp(after.index(discarded.index()), anyInstant());
+            case IndexReadied readied -> verify(after.index(readied.index()), anyInstant());
+            default -> {}
+        }
+    }
+
+    /** Checks each retained instant at which the rows or the files changed. */
+    void auditEverything() {
+        audit(state.horizon());
+        state.snapshots().tailMap(state.horizon(), false).keySet().forEach(this::audit);
+        state.indexes().values().forEach(index -> verify(index, state.instant()));
+    }
+
+    @Override
+    public TableState fresh() {
+        return state;
+    }
+
+    @Override
+    public void reportDamagedRun(long indexId, long runId) {
+        // The cluster has to find damage by itself.
+    }
+
+    private long anyInstant() {
+        return dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
+    }
+
+    private void audit(long at) {
+        model.check("a scan", at, row -> true, Reply.drain(reader.scan(ReadOptions.LATEST.withAt(at)), () -> {}).rows());
+        state.indexes().values().forEach(index -> lookUp(index, at));
+    }
+
+    private void lookUp(Index index, long at) {
+        ifUsable(index, () -> {
+            Question question = Question.random(dice, model, state.schema(), index);
+            Answer answer = reader.lookup(index.name(), columns -> question.condition(), ReadOptions.LATEST.withAt(at));
+            model.check(question, at, question::matches, Reply.drain(answer, () -> {}).rows());
+        });
+    }
+
+    private void verify(Index index, long at) {
+        lookUp(index, at);
+        ifUsable(index, () -> Oracle.checkVerification(model, index.name(), reader.verify(index.name(), at)));
+    }
+
+    private void ifUsable(Index index, Runnable check) {
+        try {
+            if (index.ready()) {
+                check.run();
+            }
+        } catch (DamagedObjectException damage) {
+            if (!sabotaged.test(damage.location())) {
+                throw damage;
+            }
+        }
+    }
+}

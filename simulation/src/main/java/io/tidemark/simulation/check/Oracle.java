@@ -1,0 +1,215 @@
+package io.tidemark.simulation.check;
+
+import java.util.ArrayList;
+import io.tidemark.timeline.log.Batch;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.core.DamagedObjectException;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.tidemark.timeline.change.IndexFailed;
+import java.util.List;
+import io.tidemark.store.Locations;
+import java.util.Map;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.format.schema.Schema;
+import java.util.Set;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.simulation.world.StoreWatcher;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.simulation.model.TableModel;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.engine.read.Verification;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.simulation.world.World;
+import io.tidemark.simulation.model.Write;
+/**
+ * Knows the one true history of a table: the first bytes that ever landed in each slot of its log. It checks every
+ * record and every deletion as it happens, and judges what clients are told.
+ */
+public final class Oracle implements StoreWatcher {
+    private final World world;
+    private final ObjectStore objects;
+    private final TableModel model;
+    private final Auditor auditor;
+    private final RecordPaths paths;
+    private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
+    private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
+    private final Map<String, Write> writes = new HashMap<>();
+    private final Set<String> refused = new HashSet<>();
+    private final Set<UploadName> committedUploads = new HashSet<>();
+    private final Set<Long> mayFail = new HashSet<>();
+    private final Set<String> sabotaged = new HashSet<>();
+    private long slots;
+    private long acknowledged;
+
+    public Oracle(World world, ObjectStore objects, Schema schema) {
+        this.world = world;
+        this.objects = objects;
+        this.model = new TableModel(Question.positionsOf(schema, schema.keyColumns()));
+        this.auditor = new Auditor(world, objects, model, sabotaged::contains);
+        this.paths = new RecordPaths(world);
+    }
+
+    public TableModel model() {
+        return model;
+    }
+
+    public TableState state() {
+        return states.getLast();
+    }
+
+    /** The latest instant that any client has been told of. Whatever begins now must see it. */
+    public long acknowledged() {
+        return acknowledged;
+    }
+
+    public void acknowledge(long instant) {
+        Violation.unless(instant <= state().instant(), () -> "A client was told of instant " + instant + ", which is not in the log");
+        acknowledged = Math.max(acknowledged, instant);
+    }
+
+    public boolean anyStateSince(long instant, Predicate<TableState> test) {
+        return states.subList((int) instant, states.size()).stream().anyMatch(test);
+    }
+
+    public void expect(Write write) {
+        writes.put(write.requestId(), write);
+    }
+
+    public void allowToFail(long index) {
+        mayFail.add(index);
+    }
+
+    /** Loses an object behind the product's back. */
+    public void sabotage(String location) {
+        world.note(() -> "lost " + location);
+        sabotaged.add(location);
+        objects.delete(List.of(location));
+    }
+
+    public boolean explains(TidemarkException error) {
+        return error instanceof DamagedObjectException damage && sabotaged.contains(damage.location());
+    }
+
+    public void judgeCommitted(Write write, long instant) {
+        Violation.unless(
+                model.instantOf(write).equals(OptionalLong.of(instant)),
+                () -> "Request " + write.requestId() + " was acknowledged at " + instant + ", but the log has " + model.instantOf(write));
+        acknowledge(instant);
+    }
+
+    /** Throws the error again unless it is a true thing to say of this request. */
+    public void judgeNotCommitted(Write write, TidemarkException error) {
+        boolean committed = model.instantOf(write).isPresent();
+        switch (error.code()) {
+            case UNAVAILABLE -> world.reach(RarePath.COMMIT_OUTCOME_UNKNOWN);
+            case REFUSED -> {
+                Violation.unless(!committed, () -> "Request " + write.requestId() + " committed, and was then refused: " + error.getMessage());
+                Violation.unless(model.anyCommitted(write.cargo()), () -> "Request " + write.requestId() + " was refused for no reason: " + error.getMessage());
+                refused.add(write.requestId());
+                world.reach(RarePath.COMMIT_REFUSED);
+            }
+            case EXPIRED -> {
+                Violation.unless(
+                        write.cargo().stream().anyMatch(cargo -> cargo.basis() < state().ledger().voidBefore()),
+                        () -> "Request " + write.requestId() + " expired too early: " + error.getMessage());
+                world.reach(committed ? RarePath.COMMITTED_REQUEST_EXPIRED : RarePath.COMMIT_EXPIRED);
+            }
+            default -> throw error;
+        }
+    }
+
+    public static void checkVerification(TableModel model, String index, Verification found) {
+        Violation.unless(
+                found.exact() && found.rows() == model.rowsAt(found.instant()).size(),
+                () -> "Verifying " + index + " gave " + found + " for " + model.rowsAt(found.instant()).size() + " rows");
+    }
+
+    public void checkServerState(String server, TableState seen) {
+        Violation.unless(
+                seen.instant() < states.size() && StateInvariants.alike(seen, states.get((int) seen.instant())),
+                () -> "A second history: " + server + " has a state at " + seen.instant() + " that the log never had");
+    }
+
+    public void auditEverything() {
+        auditor.auditEverything();
+    }
+
+    /** The table's objects that its latest state has no use for. */
+    public List<String> garbage() {
+        return objects.list(state().paths().root(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> !neededAt(state().instant()).contains(location))
+                .toList();
+    }
+
+    @Override
+    public void stored(String location, byte[] bytes) {
+        if (!location.contains("/slots/")) {
+            return;
+        }
+        long slot = Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+        if (slot <= slots) {
+            world.reach(RarePath.TRIMMED_SLOT_WON_AGAIN);
+            return;
+        }
+        Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
+        Batch batch = TableLog.decode(bytes, location);
+        world.reachIf(batch.changes().stream().filter(Committed.class::isInstance).count() > 1, RarePath.BATCH_OF_SEVERAL_COMMITS);
+        batch.changes().forEach(change -> record(change, batch.timeMillis()));
+    }
+
+    @Override
+    public void deleting(String location) {
+        TableState state = state();
+        world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
+        Violation.unless(!Locations.isUri(location), () -> "The user's own file " + location + " was deleted");
+        Violation.unless(!neededAt(state.instant()).contains(location), () -> location + " was deleted, and a retained instant needs it");
+        for (long pin : state.pins().keySet()) {
+            Violation.unless(!neededAt(pin).contains(location), () -> location + " was deleted, and pin " + pin + " needs it");
+        }
+        state.paths().uploadOf(location).filter(upload -> !committedUploads.contains(upload)).ifPresent(upload -> {
+            Violation.unless(
+                    upload.basis() < state.ledger().voidBefore() || state.header().dropped(),
+                    () -> location + " was deleted while it could still be committed");
+            world.reach(RarePath.UNCOMMITTED_UPLOAD_DELETED);
+        });
+    }
+
+    private void record(Change change, long timeMillis) {
+        TableState before = state();
+        TableState after = StateMachine.apply(before, change, timeMillis);
+        states.add(after);
+        world.note(() -> "instant " + after.instant() + ": " + change);
+        if (change instanceof Committed commit) {
+            String id = commit.claim().requestId();
+            Violation.unless(!refused.contains(id), () -> "Request " + id + " was refused, and then committed");
+            model.commit(after.instant(), Objects.requireNonNull(writes.get(id)));
+            committedUploads.addAll(commit.claim().uploads());
+        } else if (change instanceof IndexFailed failed) {
+            Violation.unless(mayFail.contains(failed.index()), () -> "A build failed for no reason: " + failed.reason());
+        }
+        StateInvariants.check(before, after);
+        Set<String> alreadyChecked = neededAt(before.instant());
+        for (String location : neededAt(after.instant())) {
+            Violation.unless(
+                    alreadyChecked.contains(location) || sabotaged.contains(location) || objects.stat(location).isPresent(),
+                    () -> "Instant " + after.instant() + " names " + location + ", which is not in the store");
+        }
+        paths.note(before, change, after);
+        auditor.afterRecord(change, after);
+    }
+
+    private Set<String> neededAt(long instant) {
+        return neededByInstant.computeIfAbsent(instant, at -> NeededObjects.of(states.get(at.intValue())));
+    }
+}

@@ -1,0 +1,225 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.engine.command.AbortIndex;
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import java.io.ByteArrayOutputStream;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Cells;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.command.CreateIndex;
+import java.time.Duration;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.format.run.Layout;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectStore;
+import java.util.Optional;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.engine.server.Server;
+import io.tidemark.simulation.world.SimulatedProcess;
+import java.util.function.Supplier;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.simulation.model.Write;
+/** A user's process. Everything that it is told goes past the oracle. */
+public final class Client {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(15);
+
+    private final Cluster cluster;
+    private final Oracle oracle;
+    private final SimulatedProcess process;
+    private final ObjectStore store;
+    private @Nullable Machine onlyServer;
+    private int names;
+
+    Client(Cluster cluster, SimulatedProcess process) {
+        this.cluster = cluster;
+        this.oracle = cluster.oracle();
+        this.process = process;
+        this.store = cluster.storeOf(process);
+    }
+
+    /** Returns false if the step met {@code unavailable}. */
+    public static boolean succeeds(Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    /** Otherwise each request goes to a random server. */
+    public Client through(Machine server) {
+        onlyServer = server;
+        return this;
+    }
+
+    /** The request gets the server, and the scheduler of the server's process. */
+    public <T> T ask(String what, BiFunction<Server, Scheduler, T> request) {
+        Machine server = onlyServer != null ? onlyServer : cluster.world().dice().oneOf(cluster.servers());
+        cluster.world().note(() -> process.name() + " asks " + server.name() + ": " + what);
+        return cluster.send(process, server, what, TIMEOUT, request);
+    }
+
+    public TableState table() {
+        long floor = oracle.acknowledged();
+        TableState state = ask("table", (server, host) -> server.table(Cluster.TABLE));
+        checkFresh(floor, state.instant());
+        return state;
+    }
+
+    public long execute(Command command) {
+        if (command instanceof AbortIndex abort) {
+            oracle.allowToFail(abort.index());
+        }
+        long instant = ask(command.getClass().getSimpleName(), (server, host) -> server.execute(Cluster.TABLE, command));
+        oracle.acknowledge(instant);
+        return instant;
+    }
+
+    /** Returns the index's id. */
+    public long plan(String name, List<String> columns, @Nullable Layout layout, long rowsPerSecond) {
+        return execute(new CreateIndex(new IndexPlanned(process.uniqueName(), name, columns, layout, rowsPerSecond)));
+    }
+
+    public Cargo upload(TableSpec spec, PartKind kind, List<Object[]> rows) {
+        long basis = Math.min(spec.instant(), oracle.acknowledged());
+        String token = new PartWriter(store, process).write(spec, kind, rows.iterator());
+        return cargo(token, kind == PartKind.ROWS ? Cargo.Kind.ROWS : Cargo.Kind.DELETES, rows, basis);
+    }
+
+    /** Writes plain Parquet outside the table, as a program that knows nothing of indexes would. */
+    public Cargo writeFile(Schema schema, List<Object[]> rows) {
+        String location = Cluster.LAKE + newName() + ".parquet";
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(schema.columns(), bytes);
+        rows.forEach(writer::write);
+        writer.finish(location);
+        store.put(location, bytes.toByteArray());
+        return cargo(location, Cargo.Kind.FILE, rows, 0);
+    }
+
+    public Write newRequest(List<Cargo> cargo, boolean upsert) {
+        Write write = new Write(newName(), cargo, upsert);
+        oracle.expect(write);
+        return write;
+    }
+
+    /** One try. Returns the instant, or throws the error once the oracle has found it true. */
+    public long commit(Write write) {
+        Map<Boolean, List<String>> byIsFile = write.cargo().stream()
+                .collect(Collectors.partitioningBy(
+                        cargo -> cargo.kind() == Cargo.Kind.FILE, Collectors.mapping(Cargo::name, Collectors.toList())));
+        boolean repeat = oracle.model().instantOf(write).isPresent();
+        try {
+            long instant = execute(new Commit(
+                    write.requestId(), byIsFile.getOrDefault(false, List.of()), byIsFile.getOrDefault(true, List.of()), write.upsert()));
+            oracle.judgeCommitted(write, instant);
+            cluster.world().reachIf(repeat, RarePath.REPEAT_GOT_THE_FIRST_INSTANT);
+            return instant;
+        } catch (TidemarkException e) {
+            oracle.judgeNotCommitted(write, e);
+            throw e;
+        }
+    }
+
+    /**
+     * A lookup, or with no question a scan, through all its pages.
+     *
+     * @param dawdling how long the reader takes over each row
+     */
+    public Reply read(@Nullable Question question, ReadOptions options, Duration dawdling) {
+        long floor = oracle.acknowledged();
+        Reply page = readPage(question, options, dawdling);
+        long instant = page.instant();
+        List<List<@Nullable Object>> rows = new ArrayList<>(page.rows());
+        while (page.nextPage().isPresent()) {
+            cluster.world().reach(RarePath.READ_IN_PAGES);
+            page = readPage(question, options.withAfter(page.nextPage().get()), dawdling);
+            rows.addAll(page.rows());
+        }
+        if (options.at() instanceof Long at) {
+            Violation.unless(at == instant, () -> "A read of instant " + at + " answered for " + instant);
+        } else {
+            checkFresh(floor, instant);
+        }
+        if (question == null) {
+            oracle.model().check("a scan", instant, row -> true, rows);
+        } else {
+            Violation.unless(
+                    oracle.anyStateSince(floor, state -> state.findIndex(question.index()).filter(Index::ready).isPresent()),
+                    () -> "Index " + question.index() + " answered, and was not ready");
+            oracle.model().check(question, instant, question::matches, rows);
+        }
+        return new Reply(instant, rows, page.stats(), Optional.empty());
+    }
+
+    public void verify(String index) {
+        Oracle.checkVerification(oracle.model(), index, ask("verify", (server, host) -> server.reader(Cluster.TABLE).verify(index, null)));
+    }
+
+    /** Waits until nothing is left, and fails the run if that takes a quarter of an hour. */
+    public void awaitNone(String what, Supplier<Collection<?>> left) {
+        long startNanos = process.nanoTime();
+        while (!left.get().isEmpty()) {
+            Duration waited = process.since(startNanos);
+            Violation.unless(waited.compareTo(LONGEST_WAIT) < 0, () -> "No progress: " + what + " " + left.get());
+            process.sleep(POLL.plus(waited.dividedBy(10)));
+        }
+    }
+
+    private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
+        return ask("read", (server, host) -> {
+            TableReader reader = server.reader(Cluster.TABLE);
+            return Reply.drain(
+                    question == null ? reader.scan(options) : reader.lookup(question.index(), columns -> question.condition(), options),
+                    () -> {
+                        if (dawdling.isPositive()) {
+                            host.sleep(dawdling);
+                        }
+                    });
+        });
+    }
+
+    private void checkFresh(long floor, long instant) {
+        Violation.unless(instant >= floor, () -> "A read of the latest instant gave " + instant + ", after " + floor + " was acknowledged");
+        oracle.acknowledge(instant);
+    }
+
+    private String newName() {
+        return process.name() + "-" + names++;
+    }
+
+    private static Cargo cargo(String name, Cargo.Kind kind, List<Object[]> rows, long basis) {
+        return new Cargo(name, kind, rows.stream().map(Cells::row).toList(), basis);
+    }
+}

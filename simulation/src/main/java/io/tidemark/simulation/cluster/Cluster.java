@@ -1,0 +1,124 @@
+package io.tidemark.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import io.tidemark.simulation.world.Call;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.tidemark.simulation.world.Faults;
+import io.tidemark.store.ImportPolicy;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.simulation.world.Network;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.core.ReadCache;
+import io.tidemark.simulation.world.RemoteStore;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.engine.server.Server;
+import io.tidemark.engine.Settings;
+import io.tidemark.simulation.world.SimulatedProcess;
+import java.util.stream.Stream;
+import io.tidemark.engine.server.TableDefinition;
+import io.tidemark.engine.Transport;
+import io.tidemark.simulation.world.World;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.net.URI;
+/** The real servers and workers on a simulated network and store, with one table that an oracle watches. */
+public final class Cluster {
+    public static final String TABLE = "events";
+    static final String LAKE = "s3://lake/";
+    static final ImportPolicy IMPORTS = new ImportPolicy(List.of(URI.create(LAKE)), List.of());
+
+    private final World world;
+    private final Faults faults;
+    private final Network network;
+    private final ObjectStore objects = new MemoryStore();
+    private final TableDefinition table;
+    private final Settings settings;
+    private final Oracle oracle;
+    private final List<Machine> servers = new ArrayList<>();
+    private final List<Machine> workers = new ArrayList<>();
+
+    public Cluster(World world, Schema schema, Retention retention, Settings settings) {
+        this.world = world;
+        this.faults = new Faults(world);
+        this.network = new Network(world, faults);
+        this.table = new TableDefinition(TABLE, schema, retention);
+        this.settings = settings;
+        this.oracle = new Oracle(world, objects, schema);
+    }
+
+    /** Starts the nodes, creates the table, and runs the world until the script ends. */
+    public void run(int serverCount, int workerCount, Consumer<Client> script) {
+        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, true)));
+        IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, false)));
+        Client director = client("director");
+        world.runUntil(director.process().launch(() -> {
+            director.ask("create", (server, host) -> server.createTable(table));
+            script.accept(director);
+        }));
+    }
+
+    public Client client(String name) {
+        return new Client(this, newProcess(name));
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Faults faults() {
+        return faults;
+    }
+
+    public Oracle oracle() {
+        return oracle;
+    }
+
+    public List<Machine> servers() {
+        return servers;
+    }
+
+    public List<Machine> workers() {
+        return workers;
+    }
+
+    public List<Machine> machines() {
+        return Stream.concat(servers.stream(), workers.stream()).toList();
+    }
+
+    /** The server that wrote the last fence, or the first if none has. */
+    public Machine sequencer() {
+        String url = oracle.state().leader().url();
+        return url.isEmpty() ? servers.getFirst() : server(url);
+    }
+
+    SimulatedProcess newProcess(String name) {
+        return new SimulatedProcess(world, faults, name);
+    }
+
+    ObjectStore storeOf(SimulatedProcess process) {
+        return new RemoteStore(world, faults, network, objects, oracle, process);
+    }
+
+    NodeContext contextOf(SimulatedProcess process) {
+        // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
+        ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
+        Transport transport = (url, message, timeout) ->
+                send(process, server(url), "message", timeout, (server, host) -> server.handle(message));
+        return new NodeContext(process, storeOf(process), cache, transport, new CompositeMeterRegistry(), settings);
+    }
+
+    <T> T send(SimulatedProcess from, Machine to, String what, Duration timeout, BiFunction<Server, Scheduler, T> request) {
+        return network.send(from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
+    }
+
+    private Machine server(String url) {
+        return servers.stream().filter(server -> server.name().equals(url)).findFirst().orElseThrow();
+    }
+}

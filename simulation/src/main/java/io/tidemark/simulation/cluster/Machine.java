@@ -1,0 +1,108 @@
+package io.tidemark.simulation.cluster;
+
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.server.Server;
+import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.engine.worker.Worker;
+/** A server or a worker, through all its restarts. */
+public final class Machine {
+    private static final Duration START_RETRY = Duration.ofMillis(200);
+
+    private final Cluster cluster;
+    private final String name;
+    private final boolean serves;
+    private SimulatedProcess process;
+    private Duration clockError = Duration.ZERO;
+    private @Nullable Server server;
+    private Runnable shutdown = () -> {};
+    private long checkedInstant;
+
+    Machine(Cluster cluster, String name, boolean serves) {
+        this.cluster = cluster;
+        this.name = name;
+        this.serves = serves;
+        this.process = cluster.newProcess(name);
+        boot();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    public void crash() {
+        cluster.world().note(() -> name + " crashes");
+        process.kill();
+    }
+
+    public void shutDown() {
+        cluster.world().note(() -> name + " shuts down");
+        SimulatedProcess ending = process;
+        ending.launch(shutdown).thenRun(ending::kill);
+    }
+
+    /** Starts a new process, which remembers nothing, unless one is running. */
+    public void restart() {
+        if (!process.alive()) {
+            cluster.world().note(() -> name + " restarts");
+            process = cluster.newProcess(name);
+            process.setClockError(clockError);
+            boot();
+        }
+    }
+
+    public void setClockError(Duration error) {
+        cluster.world().note(() -> name + "'s clock is off by " + error);
+        clockError = error;
+        process.setClockError(error);
+    }
+
+    <T> CompletableFuture<T> receive(BiFunction<Server, Scheduler, T> request) {
+        Server listening = server;
+        SimulatedProcess host = process;
+        return listening != null && host.alive()
+                ? host.fork(() -> request.apply(listening, host))
+                : CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error(name + " refuses the connection"));
+    }
+
+    private void boot() {
+        NodeContext node = cluster.contextOf(process);
+        Runnable start;
+        if (serves) {
+            Server started = new Server(node, name, Cluster.IMPORTS);
+            server = started;
+            start = started::start;
+            shutdown = started::close;
+            checkedInstant = 0;
+            process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
+        } else {
+            Worker worker = new Worker(node, name, cluster.world().dice().between(1, 3));
+            start = worker::start;
+            shutdown = worker::close;
+        }
+        process.launch(() -> {
+            while (!Client.succeeds(start)) {
+                node.scheduler().sleep(START_RETRY);
+            }
+        });
+    }
+
+    private void checkHistory(TableState seen) {
+        if (seen.instant() != checkedInstant) {
+            Violation.unless(seen.instant() > checkedInstant, () -> name + " went back to instant " + seen.instant());
+            checkedInstant = seen.instant();
+            cluster.oracle().checkServerState(name, seen);
+        }
+    }
+}

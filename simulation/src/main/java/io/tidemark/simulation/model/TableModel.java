@@ -1,0 +1,84 @@
+package io.tidemark.simulation.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import io.tidemark.simulation.world.Violation;
+/** The rows of a table at each instant, from nothing but what writers asked for and the order of their commits. */
+public final class TableModel {
+    private final List<Integer> keyPositions;
+    private final TreeMap<Long, List<List<@Nullable Object>>> rowsByInstant = new TreeMap<>(Map.of(0L, List.of()));
+    private final List<List<@Nullable Object>> everWritten = new ArrayList<>();
+    private final Map<String, Long> instantByRequest = new HashMap<>();
+    private final Map<String, String> requestByCargo = new HashMap<>();
+
+    public TableModel(List<Integer> keyPositions) {
+        this.keyPositions = keyPositions;
+    }
+
+    public void commit(long instant, Write write) {
+        Violation.unless(
+                instantByRequest.putIfAbsent(write.requestId(), instant) == null,
+                () -> "Request " + write.requestId() + " committed a second time, at " + instant);
+        boolean firstImport = everWritten.isEmpty()
+                && !write.upsert()
+                && write.cargo().stream().allMatch(cargo -> cargo.kind() == Cargo.Kind.FILE);
+        List<List<@Nullable Object>> rows = new ArrayList<>(rowsAt(instant));
+        for (Cargo cargo : write.cargo()) {
+            Violation.unless(
+                    requestByCargo.putIfAbsent(cargo.name(), write.requestId()) == null,
+                    () -> cargo.name() + " committed a second time, at " + instant);
+            for (List<@Nullable Object> row : cargo.rows()) {
+                if (cargo.kind() == Cargo.Kind.DELETES) {
+                    remove(rows, row);
+                    continue;
+                }
+                if (!keyPositions.isEmpty() && !firstImport) {
+                    remove(rows, Cells.pick(row, keyPositions));
+                }
+                rows.add(row);
+                everWritten.add(row);
+            }
+        }
+        rowsByInstant.put(instant, rows);
+    }
+
+    public List<List<@Nullable Object>> rowsAt(long instant) {
+        return Objects.requireNonNull(rowsByInstant.floorEntry(instant)).getValue();
+    }
+
+    /** Dead ones included, since a stale entry shows only when its value is asked for. */
+    public List<List<@Nullable Object>> everWritten() {
+        return everWritten;
+    }
+
+    public OptionalLong instantOf(Write write) {
+        Long instant = instantByRequest.get(write.requestId());
+        return instant == null ? OptionalLong.empty() : OptionalLong.of(instant);
+    }
+
+    public boolean anyCommitted(List<Cargo> cargo) {
+        return cargo.stream().map(Cargo::name).anyMatch(requestByCargo::containsKey);
+    }
+
+    /** Throws unless the answer has exactly the rows that match at its instant, each as often as the model has it. */
+    public void check(Object what, long instant, Predicate<List<@Nullable Object>> matches, List<List<@Nullable Object>> answer) {
+        Map<List<@Nullable Object>, Integer> surplus = new LinkedHashMap<>();
+        answer.forEach(row -> surplus.merge(row, 1, Integer::sum));
+        rowsAt(instant).stream().filter(matches).forEach(row -> surplus.merge(row, -1, Integer::sum));
+        surplus.values().removeIf(count -> count == 0);
+        Violation.unless(
+                surplus.isEmpty(), () -> "Wrong rows (1 extra, -1 missing) from " + what + " at " + instant + ": " + surplus);
+    }
+
+    private void remove(List<List<@Nullable Object>> rows, List<@Nullable Object> key) {
+        rows.removeIf(row -> Cells.equal(Cells.pick(row, keyPositions), key));
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import java.util.Collection;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.engine.command.DropTable;
+import java.time.Duration;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.Index;
+import java.util.List;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.engine.read.ReadOptions;
+import java.util.function.Supplier;
+import io.tidemark.core.TidemarkException;
+/** Heals every fault, and checks that the cluster then finishes its work by itself. */
+final class Ending {
+    static final Duration WORST_CLOCK_ERROR = Duration.ofHours(2);
+
+    /** Enough to find each lost run, since one is reported at a time. */
+    private static final int MOST_VERIFICATIONS = 50;
+
+    private final Cluster cluster;
+    private final Oracle oracle;
+    private final Client client;
+
+    Ending(Cluster cluster, Client client) {
+        this.cluster = cluster;
+        this.oracle = cluster.oracle();
+        this.client = client;
+    }
+
+    void run() {
+        cluster.world().note(() -> "all faults are healed");
+        cluster.faults().heal();
+        awaitIndexes();
+        oracle.auditEverything();
+        oracle.state().indexes().values().stream().filter(Index::ready).forEach(this::verifyAfterRepair);
+
+        // Lets every retention pass, beyond any time that a wrong clock has left in the log.
+        cluster.machines().forEach(machine -> machine.setClockError(WORST_CLOCK_ERROR.multipliedBy(2)));
+        awaitNone("Files that should expire:", () -> oracle.state().files().byId().values().stream().filter(DataFile::removed).toList());
+        awaitNone("Garbage:", oracle::garbage);
+        oracle.auditEverything();
+
+        cluster.servers().forEach(Machine::crash);
+        insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
+        if (cluster.world().dice().chance(0.1)) {
+            dropTable();
+        }
+    }
+
+    private void awaitIndexes() {
+        awaitNone("Indexes that are building or in debt:", () -> oracle.state().indexes().values().stream()
+                .filter(index -> index.building() || !index.coverage().debt().isEmpty())
+                .map(Index::name)
+                .toList());
+    }
+
+    /** The first read of a lost run fails, names it, and has it rebuilt. */
+    private void verifyAfterRepair(Index index) {
+        for (int tries = 1; ; tries++) {
+            try {
+                insist(() -> client.verify(index.name()));
+                return;
+            } catch (TidemarkException e) {
+                if (!oracle.state().indexes().containsKey(index.id())) {
+                    return;
+                }
+                if (tries == MOST_VERIFICATIONS || !(oracle.explains(e) || e.code() == ErrorCode.EXPIRED)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void dropTable() {
+        try {
+            insist(() -> client.execute(new DropTable()));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.NOT_FOUND || !oracle.state().header().dropped()) {
+                throw e;
+            }
+        }
+        awaitNone("Objects of a dropped table:", oracle::garbage);
+    }
+
+    private void insist(Runnable request) {
+        awaitNone("The cluster stays", () -> Client.succeeds(request) ? List.of() : List.of("unavailable"));
+    }
+
+    private void awaitNone(String what, Supplier<Collection<?>> left) {
+        client.awaitNone(what, () -> {
+            // A shutdown may still have been under way.
+            cluster.machines().forEach(Machine::restart);
+            return left.get();
+        });
+    }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.simulation.workload;
+
+import java.util.ArrayList;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.world.Dice;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.engine.Settings;
+import java.util.TreeMap;
+import io.tidemark.simulation.world.World;
+/** One seed's story: a random table, cluster and crowd of users, some tens of seconds of faults, and a calm end. */
+public final class RandomRun {
+    private final World world;
+    private final Dice dice;
+    private final Cluster cluster;
+    private final RowMaker rows;
+    private final List<Client> users = new ArrayList<>();
+
+    public RandomRun(World world) {
+        this.world = world;
+        this.dice = world.dice();
+        Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY);
+        Retention retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
+        Settings settings = tinySettings();
+        world.note(() -> shape + " " + retention + " " + settings);
+        this.cluster = new Cluster(world, shape.schema(), retention, settings);
+        this.rows = new RowMaker(dice);
+    }
+
+    public void run() {
+        cluster.run(dice.among(1, 2, 2, 3, 3), dice.between(1, 3), this::direct);
+    }
+
+    /** A few rows then make several pieces, segments, tiers, rounds and checkpoints. */
+    private Settings tinySettings() {
+        Map<String, String> values = new TreeMap<>();
+        values.put("upkeep_millis", dice.among("1000", "3000", "8000"));
+        values.put("clean_millis", dice.among("1000", "3000", "8000"));
+        values.put("checkpoint_slots", dice.among("2", "5", "30"));
+        values.put("task_rows", dice.among("8", "32", "256"));
+        values.put("segment_rows", dice.among("16", "64", "100000"));
+        values.put("small_run_rows", dice.among("2", "16", "64"));
+        values.put("settle_keys", dice.among("6", "30", "100000"));
+        values.put("file_rows", dice.among("24", "80", "1000"));
+        return Settings.DEFAULT.with(values);
+    }
+
+    private void direct(Client director) {
+        Nemesis nemesis = new Nemesis(cluster);
+        if (dice.chance(0.4)) {
+            Client importer = user("importer");
+            importer.process().launch(() -> Client.succeeds(new Writer(importer, dice, rows, 1)::importFiles));
+        }
+        int writers = dice.between(1, 3);
+        for (int i = 0; i < writers; i++) {
+            Client client = user("writer-" + i);
+            repeat(client, Duration.ofMillis(dice.among(500L, 1200L) * writers), new Writer(client, dice, rows, dice.among(0.0, 0.3, 1.0))::step);
+        }
+        if (dice.chance(0.15)) {
+            startStragglers();
+        }
+        for (int i = 0; i < 2; i++) {
+            Client reader = user("reader-" + i);
+            repeat(reader, Duration.ofMillis(1500), new Reader(cluster, reader)::step);
+            Client operator = user("operator-" + i);
+            repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
+        }
+        if (dice.chance(0.95)) {
+            nemesis.begin();
+            repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);
+        }
+        director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
+        // Users die in the middle of whatever they do. What they have sent may still arrive.
+        users.forEach(user -> user.process().kill());
+        new Ending(cluster, director).run();
+    }
+
+    /** Keeps the debt above zero at the end of a backfill, so that the build has to close. */
+    private void startStragglers() {
+        Client client = user("stragglers");
+        Writer writer = new Writer(client, dice, rows, 1);
+        int[] left = {40};
+        repeat(client, Duration.ofMillis(30), () -> {
+            boolean due = cluster.oracle().state().indexes().values().stream()
+                    .anyMatch(index -> index.building() && index.backfill().rowsSorted() >= index.rowsTotal());
+            if (due && left[0]-- > 0) {
+                client.process().launch(() -> Client.succeeds(writer::step));
+            }
+        });
+    }
+
+    private Client user(String name) {
+        Client client = cluster.client(name);
+        users.add(client);
+        return client;
+    }
+
+    private void repeat(Client client, Duration meanGap, Runnable step) {
+        client.process().launch(() -> {
+            while (client.process().alive()) {
+                client.process().sleep(dice.gap(meanGap));
+                Client.succeeds(step);
+            }
+        });
+    }
+}

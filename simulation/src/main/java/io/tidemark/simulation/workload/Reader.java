@@ -1,0 +1,79 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.world.Dice;
+import java.time.Duration;
+import io.tidemark.timeline.state.Index;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.simulation.world.World;
+/** An analyst: scans, lookups and verification, at any instant, in pages, and sometimes slowly. */
+final class Reader {
+    private final Client client;
+    private final World world;
+    private final Dice dice;
+    private final Oracle oracle;
+
+    Reader(Cluster cluster, Client client) {
+        this.client = client;
+        this.world = cluster.world();
+        this.dice = world.dice();
+        this.oracle = cluster.oracle();
+    }
+
+    void step() {
+        TableState state = oracle.state();
+        long floor = oracle.acknowledged();
+        Index index = state.indexes().isEmpty() || dice.chance(0.2) ? null : dice.oneOf(List.copyOf(state.indexes().values()));
+        long oldest = Math.max(1, state.horizon() - 3);
+        ReadOptions options = oldest < floor && dice.nextBoolean()
+                ? ReadOptions.LATEST.withAt(dice.nextLong(oldest, floor + 1))
+                : ReadOptions.LATEST;
+        try {
+            if (index != null && dice.chance(0.1)) {
+                options = ReadOptions.LATEST;
+                client.verify(index.name());
+                world.reach(RarePath.INDEX_VERIFIED);
+            } else {
+                read(state, index, dice.chance(0.15) ? options.withLimit(dice.between(2, 20)) : options);
+            }
+        } catch (TidemarkException e) {
+            if (!isTrue(e, floor, index, options.at() instanceof Long at ? at : floor)) {
+                throw e;
+            }
+        }
+    }
+
+    private void read(TableState state, @Nullable Index index, ReadOptions options) {
+        Question question = index == null ? null : Question.random(dice, oracle.model(), state.schema(), index);
+        Reply reply = client.read(question, options, dice.chance(0.2) ? dice.millis(20, 3000) : Duration.ZERO);
+        if (index != null) {
+            world.reachIf(reply.instant() < index.id(), RarePath.LOOKUP_BEFORE_THE_PLAN);
+            world.reachIf(reply.stats().filesScanned() > 0, RarePath.LOOKUP_READ_DEBT);
+        }
+    }
+
+    private boolean isTrue(TidemarkException error, long floor, @Nullable Index index, long at) {
+        return switch (error.code()) {
+            case EXPIRED -> {
+                world.reach(RarePath.READ_EXPIRED);
+                yield at < oracle.state().horizon();
+            }
+            case NOT_READY, NOT_FOUND, INVALID -> {
+                world.reach(RarePath.LOOKUP_OF_AN_UNREADY_INDEX);
+                // A page token is invalid once its index has given way to another of the same name.
+                yield index != null
+                        && oracle.anyStateSince(floor, state -> state.findIndex(index.name()).filter(Index::ready).isEmpty());
+            }
+            default -> oracle.explains(error);
+        };
+    }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.simulation.workload;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.tidemark.simulation.world.Dice;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.tidemark.format.schema.Schema;
+import java.util.stream.Stream;
+/** Rows with few keys and values, so that they meet often. Each has a serial number, so no version passes for another. */
+final class RowMaker {
+    /** The first two have the same 48-bit hash, and so have the other two when each is joined with leg 0. */
+    static final List<String> COLLIDING_IDS = List.of("@A", "@B", "@C", "@D");
+
+    private static final List<String> TAGS = Arrays.asList(null, "", "N1", "N1 2", "N2", "é", "\uE000", "\uD840\uDC00");
+    private static final int FIRST_COLUMNS = 4;
+
+    private final Dice dice;
+    private final List<String> ids = new ArrayList<>(COLLIDING_IDS);
+    private final int mostRows;
+    private long serial;
+
+    RowMaker(Dice dice) {
+        this.dice = dice;
+        this.mostRows = dice.among(2, 4, 8);
+        IntStream.range(0, dice.among(2, 10, 40)).forEach(i -> ids.add("k" + i));
+    }
+
+    List<Object[]> rows(Schema schema) {
+        return Stream.generate(() -> row(schema)).limit(dice.between(1, mostRows)).toList();
+    }
+
+    List<Object[]> keys(Schema schema) {
+        return rows(schema).stream().map(row -> Arrays.copyOf(row, schema.key().size())).toList();
+    }
+
+    private Object[] row(Schema schema) {
+        Object[] row = Arrays.copyOf(
+                new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS)}, schema.columns().size());
+        for (int added = FIRST_COLUMNS; added < row.length; added++) {
+            if (dice.chance(0.7)) {
+                row[added] = dice.nextLong(-2, 3);
+            }
+        }
+        return row;
+    }
+}

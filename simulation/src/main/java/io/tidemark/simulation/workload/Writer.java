@@ -1,0 +1,102 @@
+package io.tidemark.simulation.workload;
+
+import java.util.ArrayList;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.world.Dice;
+import java.time.Duration;
+import io.tidemark.core.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.schema.Schema;
+import java.util.stream.Stream;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.simulation.model.Write;
+/** An ingest job, with all the habits that real ones have. */
+final class Writer {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    private final Client client;
+    private final Dice dice;
+    private final RowMaker rows;
+    private final List<Write> earlier = new ArrayList<>();
+    private final double unawareness;
+    private @Nullable TableSpec spec;
+
+    /** {@code unawareness} is how often it writes with no regard to the indexes that there are now. */
+    Writer(Client client, Dice dice, RowMaker rows, double unawareness) {
+        this.client = client;
+        this.dice = dice;
+        this.rows = rows;
+        this.unawareness = unawareness;
+    }
+
+    void step() {
+        if (!earlier.isEmpty() && dice.chance(0.15)) {
+            Write old = dice.nextBoolean() ? earlier.getLast() : dice.oneOf(earlier);
+            commit(dice.chance(0.7) ? old : client.newRequest(old.cargo(), old.upsert()));
+            return;
+        }
+        Write write = prepare();
+        earlier.add(write);
+        switch (dice.nextInt(20)) {
+            case 0 -> {
+                // Abandoned, unless it is picked for a repeat.
+            }
+            case 1, 2 -> commitLater(dice.millis(500, 20_000), write);
+            case 3, 4 -> {
+                commitLater(Duration.ZERO, dice.nextBoolean() ? write : client.newRequest(write.cargo(), write.upsert()));
+                commit(write);
+            }
+            default -> commit(write);
+        }
+    }
+
+    /** Commits files that were written elsewhere. If the table was never written, they may repeat keys. */
+    void importFiles() {
+        Schema schema = client.table().schema();
+        commit(client.newRequest(
+                Stream.generate(() -> client.writeFile(schema, rows.rows(schema))).limit(dice.between(1, 8)).toList(), false));
+    }
+
+    private Write prepare() {
+        boolean unaware = dice.chance(unawareness);
+        if (spec == null || !unaware || dice.chance(0.2)) {
+            spec = client.table().spec();
+        }
+        TableSpec known = unaware && dice.nextBoolean() ? new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of()) : spec;
+        int count = dice.among(1, 1, 1, 2, 3);
+        int files = unaware && dice.chance(0.3) ? dice.between(1, count) : 0;
+        List<Cargo> cargo = new ArrayList<>();
+        while (cargo.size() < count - files) {
+            cargo.add(known.schema().keyed() && dice.chance(0.2)
+                    ? client.upload(known, PartKind.DELETES, rows.keys(known.schema()))
+                    : client.upload(known, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(known.schema())));
+        }
+        while (cargo.size() < count) {
+            cargo.add(client.writeFile(known.schema(), rows.rows(known.schema())));
+        }
+        return client.newRequest(cargo, dice.nextBoolean());
+    }
+
+    private void commitLater(Duration delay, Write write) {
+        client.process().launch(() -> {
+            client.process().sleep(delay);
+            commit(write);
+        });
+    }
+
+    private void commit(Write write) {
+        try {
+            while (!Client.succeeds(() -> client.commit(write)) && dice.chance(0.8)) {
+                client.process().sleep(RETRY_PAUSE);
+            }
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.REFUSED && e.code() != ErrorCode.EXPIRED) {
+                throw e;
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.simulation.world;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+/** The faults in force: random ones at some rates, cut links, and pause points. At first there are none. */
+public final class Faults {
+    /**
+     * Each is a probability for one call, or for one waking of a thread.
+     *
+     * @param logWrites apart from the others, because they are few and most depends on them
+     * @param fates what may happen to a call that is hit
+     */
+    public record Rates(double store, double logWrites, double network, double threadStalls, List<Fate> fates) {
+        static final Rates NONE = new Rates(0, 0, 0, 0, List.of());
+    }
+
+    private record Link(String from, String to) {}
+
+    private final World world;
+    private final List<Link> cuts = new ArrayList<>();
+    private final List<Hold> holds = new ArrayList<>();
+    private Rates rates = Rates.NONE;
+
+    public Faults(World world) {
+        this.world = world;
+    }
+
+    public void setRates(Rates changed) {
+        rates = changed;
+    }
+
+    /** Loses what one sends to the other, replies included. */
+    public void cut(String from, String to, Duration duration) {
+        Link link = new Link(from, to);
+        world.note(() -> "cut " + from + " > " + to + " for " + duration);
+        cuts.add(link);
+        world.after(duration, () -> cuts.remove(link));
+    }
+
+    public Hold holdNext(Predicate<Call> matches) {
+        Hold hold = new Hold(matches);
+        holds.add(hold);
+        return hold;
+    }
+
+    public void heal() {
+        rates = Rates.NONE;
+        cuts.clear();
+    }
+
+    boolean isCut(String from, String to) {
+        return !cuts.isEmpty() && cuts.contains(new Link(from, to));
+    }
+
+    /** Waits if the call is at a pause point. */
+    Fate fateOf(SimulatedProcess sender, Call call) {
+        for (Hold hold : holds) {
+            if (hold.matches.test(call)) {
+                holds.remove(hold);
+                hold.caught.complete(call);
+                return sender.await(hold.released);
+            }
+        }
+        return strikes(call) ? world.dice().oneOf(rates.fates()) : Fate.DELIVERED;
+    }
+
+    boolean strikes(Call call) {
+        if (call.verb() == Call.Verb.ASK) {
+            return world.dice().chance(rates.network());
+        }
+        return world.dice().chance(call.writes() && call.subject().startsWith("log/") ? rates.logWrites() : rates.store());
+    }
+
+    long threadStallNanos() {
+        return world.dice().chance(rates.threadStalls()) ? world.dice().millis(1, 3000).toNanos() : 0;
+    }
+}

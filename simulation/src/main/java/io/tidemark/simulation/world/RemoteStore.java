@@ -1,0 +1,160 @@
+package io.tidemark.simulation.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tidemark.core.ErrorCode;
+import java.util.List;
+import io.tidemark.core.MissingObjectException;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.util.Optional;
+import io.tidemark.store.Slice;
+import java.util.function.Supplier;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Upload;
+/** The store as one process sees it, across the network. */
+public final class RemoteStore implements ObjectStore {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final World world;
+    private final Faults faults;
+    private final Network network;
+    private final ObjectStore objects;
+    private final StoreWatcher watcher;
+    private final SimulatedProcess process;
+
+    public RemoteStore(
+            World world, Faults faults, Network network, ObjectStore objects, StoreWatcher watcher, SimulatedProcess process) {
+        this.world = world;
+        this.faults = faults;
+        this.network = network;
+        this.objects = objects;
+        this.watcher = watcher;
+        this.process = process;
+    }
+
+    @Override
+    public byte[] get(String location) {
+        world.reachIf(location.contains("/checkpoints/"), RarePath.CHECKPOINT_READ);
+        return send(Call.Verb.READ, location, () -> objects.get(location));
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        // A late reply must not write into a buffer that its caller has moved on with.
+        byte[] bytes = send(Call.Verb.READ, slice.location(), () -> {
+            byte[] read = new byte[Math.toIntExact(slice.length())];
+            objects.read(slice, etag, read, 0);
+            return read;
+        });
+        System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        byte[] sent = bytes.clone();
+        send(Call.Verb.PUT, location, () -> {
+            objects.put(location, sent);
+            landed(location, sent);
+            return true;
+        });
+    }
+
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        Call call = new Call(process.name(), Call.STORE, Call.Verb.PUT_IF_ABSENT, location);
+        return send(call, () -> {
+            boolean struck = faults.strikes(call);
+            if (struck && world.dice().nextBoolean()) {
+                world.reach(RarePath.PUT_CONFLICTED);
+                throw ErrorCode.UNAVAILABLE.error("409: another conditional write of " + location + " is under way");
+            }
+            boolean won = objects.putIfAbsent(location, bytes);
+            if (won) {
+                landed(location, bytes);
+            }
+            // A client that retries by itself gets a 412 for its own first attempt.
+            world.reachIf(won && struck, RarePath.PUT_LOST_TO_ITSELF);
+            return won && !struck;
+        });
+    }
+
+    @Override
+    public Upload upload(String location) {
+        ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        return new Upload() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                buffer.write(bytes, offset, length);
+            }
+
+            @Override
+            public void finish() {
+                put(location, buffer.toByteArray());
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return send(Call.Verb.READ, location, () -> objects.stat(location));
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return send(Call.Verb.LIST, folder, () -> objects.list(folder, limit));
+    }
+
+    /** Not atomic: the objects go in two requests, in no particular order. */
+    @Override
+    public void delete(List<String> locations) {
+        List<String> shuffled = new ArrayList<>(locations);
+        Collections.shuffle(shuffled, world.dice());
+        int split = world.dice().between(0, shuffled.size());
+        deleteTogether(shuffled.subList(0, split));
+        deleteTogether(shuffled.subList(split, shuffled.size()));
+    }
+
+    private void deleteTogether(List<String> locations) {
+        if (!locations.isEmpty()) {
+            send(Call.Verb.DELETE, locations.getFirst(), () -> {
+                locations.forEach(watcher::deleting);
+                objects.delete(locations);
+                world.note(() -> process.name() + " deleted " + locations);
+                return true;
+            });
+        }
+    }
+
+    private void landed(String location, byte[] bytes) {
+        world.absorb(location.hashCode());
+        world.absorb(Arrays.hashCode(bytes));
+        world.note(() -> process.name() + " stored " + location);
+        watcher.stored(location, bytes);
+    }
+
+    private <T> T send(Call.Verb verb, String subject, Supplier<T> operation) {
+        return send(new Call(process.name(), Call.STORE, verb, subject), operation);
+    }
+
+    private <T> T send(Call call, Supplier<T> operation) {
+        return network.send(process, call, TIMEOUT, () -> {
+            try {
+                return CompletableFuture.completedFuture(operation.get());
+            } catch (TidemarkException e) {
+                world.reachIf(
+                        e instanceof MissingObjectException && call.subject().startsWith("tables/"),
+                        RarePath.DELETED_OBJECT_READ);
+                return CompletableFuture.failedFuture(e);
+            }
+        });
+    }
+}

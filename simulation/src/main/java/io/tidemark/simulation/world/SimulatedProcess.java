@@ -1,0 +1,164 @@
+package io.tidemark.simulation.world;
+
+import java.util.ArrayList;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
+import io.tidemark.core.Scheduler;
+import java.util.function.Supplier;
+import io.tidemark.core.TidemarkException;
+import jdk.internal.vm.Continuation;
+import jdk.internal.vm.ContinuationScope;
+/** One life of a process. Its threads are continuations, and each runs until it waits. */
+public final class SimulatedProcess implements Scheduler {
+    static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final ContinuationScope SCOPE = new ContinuationScope("simulation");
+    private static final long WAKE_UP_NANOS = 200_000;
+
+    /** Resumes a thread once, on whichever comes first of its future and its time-out. */
+    private final class Alarm implements Runnable {
+        private @Nullable Continuation sleeper = running;
+
+        @Override
+        public void run() {
+            if (sleeper != null) {
+                wake(sleeper);
+                sleeper = null;
+            }
+        }
+    }
+
+    private final World world;
+    private final Faults faults;
+    private final String name;
+    private final long nanoOrigin;
+    private final List<Continuation> frozen = new ArrayList<>();
+    private @Nullable Continuation running;
+    private Runnable afterEachStep = () -> {};
+    private long clockErrorMillis;
+    private int pauses;
+    private boolean alive = true;
+
+    public SimulatedProcess(World world, Faults faults, String name) {
+        this.world = world;
+        this.faults = faults;
+        this.name = name;
+        this.nanoOrigin = world.dice().nextLong();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    /** No thread runs again, not even a {@code finally} block. Requests that were sent still arrive. */
+    public void kill() {
+        alive = false;
+    }
+
+    /** Pauses nest. The clocks go on. */
+    public void pause() {
+        pauses++;
+    }
+
+    public void resume() {
+        if (--pauses == 0) {
+            frozen.forEach(this::wake);
+            frozen.clear();
+        }
+    }
+
+    public void pauseFor(Duration duration) {
+        world.note(() -> name + " pauses for " + duration);
+        pause();
+        world.after(duration, this::resume);
+    }
+
+    public void setClockError(Duration error) {
+        clockErrorMillis = error.toMillis();
+    }
+
+    public void afterEachStep(Runnable check) {
+        afterEachStep = check;
+    }
+
+    @Override
+    public long nowMillis() {
+        return EPOCH_MILLIS + world.nanos() / 1_000_000 + clockErrorMillis;
+    }
+
+    @Override
+    public long nanoTime() {
+        return nanoOrigin + world.nanos();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return world.dice();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> fork(Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        wake(new Continuation(SCOPE, () -> {
+            try {
+                result.complete(work.get());
+            } catch (TidemarkException | CancellationException expected) {
+                result.completeExceptionally(expected);
+            }
+        }));
+        return result;
+    }
+
+    /** Starts a thread that nobody waits for, so that any exception in it fails the run. */
+    public CompletableFuture<?> launch(Runnable work) {
+        return start(() -> {
+            try {
+                work.run();
+            } catch (RuntimeException e) {
+                throw new Violation(name + " met an error that nothing explains: " + e, e);
+            }
+        });
+    }
+
+    @Override
+    public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+        if (!future.isDone()) {
+            Alarm alarm = new Alarm();
+            future.handle((value, failure) -> {
+                alarm.run();
+                return true;
+            });
+            world.after(timeout, alarm);
+            Continuation.yield(SCOPE);
+        }
+        return future.isDone();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        world.after(duration, new Alarm());
+        Continuation.yield(SCOPE);
+    }
+
+    private void wake(Continuation thread) {
+        world.afterNanos(world.dice().nextLong(WAKE_UP_NANOS) + faults.threadStallNanos(), () -> run(thread));
+    }
+
+    private void run(Continuation thread) {
+        if (alive && pauses > 0) {
+            frozen.add(thread);
+        } else if (alive) {
+            running = thread;
+            thread.run();
+            running = null;
+            afterEachStep.run();
+        }
+    }
+}

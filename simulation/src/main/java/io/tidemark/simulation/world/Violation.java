@@ -1,0 +1,20 @@
+package io.tidemark.simulation.world;
+
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+/** A broken invariant. It is an error, so that no handler in the product takes it for a passing fault. */
+public final class Violation extends AssertionError {
+    public Violation(String message) {
+        super(message);
+    }
+
+    public Violation(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+
+    public static void unless(boolean holds, Supplier<String> message) {
+        if (!holds) {
+            throw new Violation(message.get());
+        }
+    }
+}

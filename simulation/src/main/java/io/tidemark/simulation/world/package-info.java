@@ -1,0 +1,2 @@
+/** Virtual time, threads, the network, the store, and their faults. */
+package io.tidemark.simulation.world;
