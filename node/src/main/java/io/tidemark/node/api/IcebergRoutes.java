@@ -1,10 +1,10 @@
 package io.tidemark.node.api;
 
-import io.tidemark.node.http.Json;
-import io.tidemark.node.http.Lane;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Reply;
 import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import java.io.IOException;
 import java.util.List;
