@@ -76,3 +76,8 @@ maven() {
   use_program mvn
   (cd "$root" && mvn --batch-mode --no-transfer-progress --threads $((($(getconf _NPROCESSORS_ONLN) + 3) / 4)) "$@")
 }
+
+# Whether the build in $target is newer than every source.
+is_built() {
+  [[ -e $target/built && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -newer "$target/built" -print -quit) ]]
+}

@@ -1,21 +1,22 @@
 package io.tidemark.simulation;
 
+import io.tidemark.simulation.world.RarePath;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.simulation.world.RarePath;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.EnumMap;
+import org.jspecify.annotations.Nullable;
+
 /** A range of seeds, run side by side, and the sum of what came of them. */
 public final class Campaign {
     private final Map<RarePath, Long> seedsByPath = new EnumMap<>(RarePath.class);
@@ -30,7 +31,8 @@ public final class Campaign {
     }
 
     /** Starts no more seeds once {@code mostFailures} have failed. */
-    public static Campaign run(long first, long count, int threads, int mostFailures, @Nullable Consumer<String> trace) {
+    public static Campaign run(
+            long first, long count, int threads, int mostFailures, @Nullable Consumer<String> trace) {
         Campaign campaign = new Campaign();
         AtomicLong next = new AtomicLong(first);
         Runnable drain = () -> {
@@ -41,14 +43,19 @@ public final class Campaign {
             }
         };
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            Stream.generate(() -> CompletableFuture.runAsync(drain, pool)).limit(threads).toList().forEach(CompletableFuture::join);
+            Stream.generate(() -> CompletableFuture.runAsync(drain, pool))
+                    .limit(threads)
+                    .toList()
+                    .forEach(CompletableFuture::join);
         }
         return campaign;
     }
 
     /** By seed. */
     public synchronized List<SeedResult> failures() {
-        return failures.stream().sorted(Comparator.comparingLong(SeedResult::seed)).toList();
+        return failures.stream()
+                .sorted(Comparator.comparingLong(SeedResult::seed))
+                .toList();
     }
 
     public synchronized Map<RarePath, Long> seedsByPath() {
@@ -61,8 +68,13 @@ public final class Campaign {
 
     public synchronized String summary() {
         return String.format(
-                Locale.ROOT, "%,d seeds, %,d failed, %,d steps, %,.1f simulated hours, digest %016x",
-                seeds, failures.size(), steps, virtualTime.toSeconds() / 3600.0, digest);
+                Locale.ROOT,
+                "%,d seeds, %,d failed, %,d steps, %,.1f simulated hours, digest %016x",
+                seeds,
+                failures.size(),
+                steps,
+                virtualTime.toSeconds() / 3600.0,
+                digest);
     }
 
     private synchronized int add(SeedResult result) {

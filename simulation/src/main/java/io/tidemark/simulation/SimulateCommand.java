@@ -6,8 +6,12 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+
 /** The program behind {@code bin/simulate}. */
-@Command(name = "bin/simulate", description = "Runs a simulated cluster under faults, once for each seed.", showDefaultValues = true)
+@Command(
+        name = "bin/simulate",
+        description = "Runs a simulated cluster under faults, once for each seed.",
+        showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--first", description = "The first seed.")
     private long first = 1;
@@ -27,7 +31,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--paths", description = "Print how many seeds reached each rare path.")
     private boolean paths;
 
-    @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
     boolean help;
 
     public static void main(String[] arguments) {
@@ -37,10 +44,15 @@ public final class SimulateCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         long startNanos = System.nanoTime();
-        Campaign campaign = Campaign.run(first, seeds, trace ? 1 : Math.max(1, threads), mostFailures, trace ? System.out::println : null);
+        Campaign campaign = Campaign.run(
+                first, seeds, trace ? 1 : Math.max(1, threads), mostFailures, trace ? System.out::println : null);
         if (paths) {
-            campaign.seedsByPath().forEach((path, count) ->
-                    System.out.printf(Locale.ROOT, "%,9d  %s%n", count, path.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
+            campaign.seedsByPath()
+                    .forEach((path, count) -> System.out.printf(
+                            Locale.ROOT,
+                            "%,9d  %s%n",
+                            count,
+                            path.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
         }
         for (SeedResult result : campaign.failures()) {
             System.out.println(result.complaint());
@@ -48,10 +60,18 @@ public final class SimulateCommand implements Callable<Integer> {
                 failure.printStackTrace(System.out);
             }
         }
-        double cpuSeconds = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+        double cpuSeconds = ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis()
+                / 1e3;
         System.out.println(campaign.summary());
         System.out.printf(
-                Locale.ROOT, "%.0f s, %.1f seeds a core-second%n", (System.nanoTime() - startNanos) / 1e9, campaign.seeds() / cpuSeconds);
+                Locale.ROOT,
+                "%.0f s, %.1f seeds a core-second%n",
+                (System.nanoTime() - startNanos) / 1e9,
+                campaign.seeds() / cpuSeconds);
         return campaign.failures().isEmpty() ? 0 : 1;
     }
 }

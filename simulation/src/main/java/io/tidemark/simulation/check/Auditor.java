@@ -1,37 +1,38 @@
 package io.tidemark.simulation.check;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
 import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.read.TableSource;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.simulation.model.TableModel;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.InlineScheduler;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.simulation.world.World;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
-import io.tidemark.core.DamagedObjectException;
-import io.tidemark.simulation.world.Dice;
 import io.tidemark.timeline.change.FilesCovered;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.change.IndexReadied;
-import io.tidemark.simulation.world.InlineScheduler;
-import io.tidemark.engine.NodeContext;
-import io.tidemark.store.ObjectStore;
-import java.util.function.Predicate;
-import io.tidemark.simulation.model.Question;
-import io.tidemark.core.ReadCache;
-import io.tidemark.engine.read.ReadOptions;
-import io.tidemark.simulation.model.Reply;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
-import io.tidemark.core.Scheduler;
-import io.tidemark.engine.Settings;
 import io.tidemark.timeline.change.Settled;
-import io.tidemark.simulation.model.TableModel;
-import io.tidemark.engine.read.TableReader;
-import io.tidemark.engine.read.TableSource;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.engine.Transport;
 import io.tidemark.timeline.change.VectorsGrown;
-import io.tidemark.simulation.world.Violation;
-import io.tidemark.simulation.world.World;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.function.Predicate;
+
 /** Reads the table between two steps, with no faults and no time passing, and compares it with the model. */
 final class Auditor implements TableSource {
     private final Dice dice;
@@ -49,7 +50,13 @@ final class Auditor implements TableSource {
         this.model = model;
         this.sabotaged = sabotaged;
         this.reader = new TableReader(
-                new NodeContext(scheduler, objects, new ReadCache(scheduler, Long.MAX_VALUE), none, new CompositeMeterRegistry(), Settings.DEFAULT),
+                new NodeContext(
+                        scheduler,
+                        objects,
+                        new ReadCache(scheduler, Long.MAX_VALUE),
+                        none,
+                        new CompositeMeterRegistry(),
+                        Settings.DEFAULT),
                 this);
     }
 
@@ -89,7 +96,12 @@ final class Auditor implements TableSource {
     }
 
     private void audit(long at) {
-        model.check("a scan", at, row -> true, Reply.drain(reader.scan(ReadOptions.LATEST.withAt(at)), () -> {}).rows());
+        model.check(
+                "a scan",
+                at,
+                row -> true,
+                Reply.drain(reader.scan(ReadOptions.LATEST.withAt(at)), () -> {})
+                        .rows());
         state.indexes().values().forEach(index -> lookUp(index, at));
     }
 
@@ -97,7 +109,11 @@ final class Auditor implements TableSource {
         ifUsable(index, () -> {
             Question question = Question.random(dice, model, state.schema(), index);
             Answer answer = reader.lookup(index.name(), columns -> question.condition(), ReadOptions.LATEST.withAt(at));
-            model.check(question, at, question::matches, Reply.drain(answer, () -> {}).rows());
+            model.check(
+                    question,
+                    at,
+                    question::matches,
+                    Reply.drain(answer, () -> {}).rows());
         });
     }
 

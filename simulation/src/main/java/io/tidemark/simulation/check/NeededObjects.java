@@ -1,14 +1,15 @@
 package io.tidemark.simulation.check;
 
-import java.util.function.Consumer;
+import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /** The objects that a state reads, worked out apart from the product's own idea of garbage. */
 final class NeededObjects {
     private NeededObjects() {}
@@ -31,8 +32,14 @@ final class NeededObjects {
         }
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
-            index.coverage().runs().values().forEach(stored -> stored.run().shards().forEach(need));
-            index.backfill().segments().values().forEach(segment -> segment.shards().forEach(need));
+            index.coverage()
+                    .runs()
+                    .values()
+                    .forEach(stored -> stored.run().shards().forEach(need));
+            index.backfill()
+                    .segments()
+                    .values()
+                    .forEach(segment -> segment.shards().forEach(need));
         }
         return needed;
     }

@@ -1,36 +1,37 @@
 package io.tidemark.simulation.check;
 
-import java.util.ArrayList;
-import io.tidemark.timeline.log.Batch;
-import io.tidemark.timeline.change.Change;
-import io.tidemark.timeline.change.Committed;
 import io.tidemark.core.DamagedObjectException;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.tidemark.timeline.change.IndexFailed;
-import java.util.List;
-import io.tidemark.store.Locations;
-import java.util.Map;
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
-import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.function.Predicate;
-import io.tidemark.simulation.model.Question;
-import io.tidemark.simulation.world.RarePath;
-import io.tidemark.format.schema.Schema;
-import java.util.Set;
-import io.tidemark.timeline.change.StateMachine;
-import io.tidemark.simulation.world.StoreWatcher;
-import io.tidemark.timeline.log.TableLog;
-import io.tidemark.simulation.model.TableModel;
-import io.tidemark.timeline.state.TableState;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.format.part.UploadName;
 import io.tidemark.engine.read.Verification;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.TableModel;
+import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
-import io.tidemark.simulation.model.Write;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.log.Batch;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+
 /**
  * Knows the one true history of a table: the first bytes that ever landed in each slot of its log. It checks every
  * record and every deletion as it happens, and judges what clients are told.
@@ -73,7 +74,9 @@ public final class Oracle implements StoreWatcher {
     }
 
     public void acknowledge(long instant) {
-        Violation.unless(instant <= state().instant(), () -> "A client was told of instant " + instant + ", which is not in the log");
+        Violation.unless(
+                instant <= state().instant(),
+                () -> "A client was told of instant " + instant + ", which is not in the log");
         acknowledged = Math.max(acknowledged, instant);
     }
 
@@ -103,7 +106,8 @@ public final class Oracle implements StoreWatcher {
     public void judgeCommitted(Write write, long instant) {
         Violation.unless(
                 model.instantOf(write).equals(OptionalLong.of(instant)),
-                () -> "Request " + write.requestId() + " was acknowledged at " + instant + ", but the log has " + model.instantOf(write));
+                () -> "Request " + write.requestId() + " was acknowledged at " + instant + ", but the log has "
+                        + model.instantOf(write));
         acknowledge(instant);
     }
 
@@ -113,14 +117,21 @@ public final class Oracle implements StoreWatcher {
         switch (error.code()) {
             case UNAVAILABLE -> world.reach(RarePath.COMMIT_OUTCOME_UNKNOWN);
             case REFUSED -> {
-                Violation.unless(!committed, () -> "Request " + write.requestId() + " committed, and was then refused: " + error.getMessage());
-                Violation.unless(model.anyCommitted(write.cargo()), () -> "Request " + write.requestId() + " was refused for no reason: " + error.getMessage());
+                Violation.unless(
+                        !committed,
+                        () -> "Request " + write.requestId() + " committed, and was then refused: "
+                                + error.getMessage());
+                Violation.unless(
+                        model.anyCommitted(write.cargo()),
+                        () -> "Request " + write.requestId() + " was refused for no reason: " + error.getMessage());
                 refused.add(write.requestId());
                 world.reach(RarePath.COMMIT_REFUSED);
             }
             case EXPIRED -> {
                 Violation.unless(
-                        write.cargo().stream().anyMatch(cargo -> cargo.basis() < state().ledger().voidBefore()),
+                        write.cargo().stream()
+                                .anyMatch(cargo ->
+                                        cargo.basis() < state().ledger().voidBefore()),
                         () -> "Request " + write.requestId() + " expired too early: " + error.getMessage());
                 world.reach(committed ? RarePath.COMMITTED_REQUEST_EXPIRED : RarePath.COMMIT_EXPIRED);
             }
@@ -131,7 +142,8 @@ public final class Oracle implements StoreWatcher {
     public static void checkVerification(TableModel model, String index, Verification found) {
         Violation.unless(
                 found.exact() && found.rows() == model.rowsAt(found.instant()).size(),
-                () -> "Verifying " + index + " gave " + found + " for " + model.rowsAt(found.instant()).size() + " rows");
+                () -> "Verifying " + index + " gave " + found + " for "
+                        + model.rowsAt(found.instant()).size() + " rows");
     }
 
     public void checkServerState(String server, TableState seen) {
@@ -164,7 +176,9 @@ public final class Oracle implements StoreWatcher {
         }
         Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
         Batch batch = TableLog.decode(bytes, location);
-        world.reachIf(batch.changes().stream().filter(Committed.class::isInstance).count() > 1, RarePath.BATCH_OF_SEVERAL_COMMITS);
+        world.reachIf(
+                batch.changes().stream().filter(Committed.class::isInstance).count() > 1,
+                RarePath.BATCH_OF_SEVERAL_COMMITS);
         batch.changes().forEach(change -> record(change, batch.timeMillis()));
     }
 
@@ -173,16 +187,23 @@ public final class Oracle implements StoreWatcher {
         TableState state = state();
         world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
         Violation.unless(!Locations.isUri(location), () -> "The user's own file " + location + " was deleted");
-        Violation.unless(!neededAt(state.instant()).contains(location), () -> location + " was deleted, and a retained instant needs it");
+        Violation.unless(
+                !neededAt(state.instant()).contains(location),
+                () -> location + " was deleted, and a retained instant needs it");
         for (long pin : state.pins().keySet()) {
-            Violation.unless(!neededAt(pin).contains(location), () -> location + " was deleted, and pin " + pin + " needs it");
-        }
-        state.paths().uploadOf(location).filter(upload -> !committedUploads.contains(upload)).ifPresent(upload -> {
             Violation.unless(
-                    upload.basis() < state.ledger().voidBefore() || state.header().dropped(),
-                    () -> location + " was deleted while it could still be committed");
-            world.reach(RarePath.UNCOMMITTED_UPLOAD_DELETED);
-        });
+                    !neededAt(pin).contains(location), () -> location + " was deleted, and pin " + pin + " needs it");
+        }
+        state.paths()
+                .uploadOf(location)
+                .filter(upload -> !committedUploads.contains(upload))
+                .ifPresent(upload -> {
+                    Violation.unless(
+                            upload.basis() < state.ledger().voidBefore()
+                                    || state.header().dropped(),
+                            () -> location + " was deleted while it could still be committed");
+                    world.reach(RarePath.UNCOMMITTED_UPLOAD_DELETED);
+                });
     }
 
     private void record(Change change, long timeMillis) {
@@ -196,13 +217,16 @@ public final class Oracle implements StoreWatcher {
             model.commit(after.instant(), Objects.requireNonNull(writes.get(id)));
             committedUploads.addAll(commit.claim().uploads());
         } else if (change instanceof IndexFailed failed) {
-            Violation.unless(mayFail.contains(failed.index()), () -> "A build failed for no reason: " + failed.reason());
+            Violation.unless(
+                    mayFail.contains(failed.index()), () -> "A build failed for no reason: " + failed.reason());
         }
         StateInvariants.check(before, after);
         Set<String> alreadyChecked = neededAt(before.instant());
         for (String location : neededAt(after.instant())) {
             Violation.unless(
-                    alreadyChecked.contains(location) || sabotaged.contains(location) || objects.stat(location).isPresent(),
+                    alreadyChecked.contains(location)
+                            || sabotaged.contains(location)
+                            || objects.stat(location).isPresent(),
                     () -> "Instant " + after.instant() + " names " + location + ", which is not in the store");
         }
         paths.note(before, change, after);

@@ -1,6 +1,9 @@
 package io.tidemark.simulation.check;
 
-import java.util.Arrays;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.run.Shard;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.BackfillDivided;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
@@ -9,26 +12,24 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FilesCovered;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
-import java.util.List;
-import java.util.Objects;
-import io.tidemark.format.part.Part;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
-import io.tidemark.simulation.world.RarePath;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentReset;
-import io.tidemark.format.run.Shard;
-import java.util.stream.Stream;
 import io.tidemark.timeline.change.TableDropped;
-import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.change.VectorsGrown;
-import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
 /** Tells from a record which rare paths led to it. */
 final class RecordPaths {
     private final World world;
@@ -41,7 +42,9 @@ final class RecordPaths {
         switch (change) {
             case Fenced _ -> {
                 world.reachIf(before.leader().epoch() > 0, RarePath.TAKEOVER);
-                world.reachIf(backfills(before).anyMatch(index -> index.backfill().rowsSorted() > 0), RarePath.TAKEOVER_DURING_A_BACKFILL);
+                world.reachIf(
+                        backfills(before).anyMatch(index -> index.backfill().rowsSorted() > 0),
+                        RarePath.TAKEOVER_DURING_A_BACKFILL);
             }
             case Committed commit -> noteCommit(commit, after);
             case ColumnAdded _ -> world.reach(RarePath.COLUMN_ADDED);
@@ -50,30 +53,46 @@ final class RecordPaths {
             case IndexFailed _ -> world.reach(RarePath.INDEX_ABORTED);
             case IndexDropped _ -> world.reach(RarePath.INDEX_DROPPED);
             case BackfillDivided divided -> world.reachIf(!divided.laterStarts().isEmpty(), RarePath.SEVERAL_SEGMENTS);
-            case PieceSorted sorted -> world.reachIf(sorted.piece().fromId() > sorted.segment(), RarePath.SEVERAL_PIECES);
+            case PieceSorted sorted ->
+                world.reachIf(sorted.piece().fromId() > sorted.segment(), RarePath.SEVERAL_PIECES);
             case RangeMerged merged -> world.reachIf(merged.range() > 0, RarePath.SEVERAL_RANGES);
             case SegmentReset _ -> world.reach(RarePath.SEGMENT_SORTED_AGAIN);
             case FilesCovered covered -> {
                 world.reach(RarePath.DEBT_PAID);
                 world.reachIf(
-                        !Arrays.stream(covered.run().fileIds()).allMatch(before.index(covered.index()).coverage().debt()::contains),
+                        !Arrays.stream(covered.run().fileIds())
+                                .allMatch(
+                                        before.index(covered.index()).coverage().debt()::contains),
                         RarePath.DEBT_PAID_TWICE);
             }
             case RunsMerged _ -> world.reach(RarePath.RUNS_MERGED);
             case RunDiscarded _ -> world.reach(RarePath.RUN_DISCARDED);
-            case VectorsGrown grown -> grown.vectors().keySet().stream().map(before::file).filter(Objects::nonNull).forEach(file -> {
-                world.reachIf(file.vector() != null, RarePath.VECTOR_GREW);
-                world.reachIf(file.removed(), RarePath.REMOVED_FILE_SETTLED);
-            });
+            case VectorsGrown grown ->
+                grown.vectors().keySet().stream()
+                        .map(before::file)
+                        .filter(Objects::nonNull)
+                        .forEach(file -> {
+                            world.reachIf(file.vector() != null, RarePath.VECTOR_GREW);
+                            world.reachIf(file.removed(), RarePath.REMOVED_FILE_SETTLED);
+                        });
             case Compacted compacted -> {
                 world.reach(RarePath.COMPACTION);
-                world.reachIf(before.tail().commits().higherKey(compacted.pin()) != null, RarePath.COMMIT_DURING_A_COMPACTION);
+                world.reachIf(
+                        before.tail().commits().higherKey(compacted.pin()) != null,
+                        RarePath.COMMIT_DURING_A_COMPACTION);
             }
-            case Cleaned cleaned -> cleaned.expiredFiles().forEach(file -> {
-                world.reach(RarePath.FILE_EXPIRED);
-                world.reachIf(backfills(before).anyMatch(index -> file < index.plan().fileIds()), RarePath.FILE_EXPIRED_DURING_A_BACKFILL);
-                world.reachIf(before.indexes().values().stream().anyMatch(index -> index.coverage().debt().contains(file)), RarePath.DEBT_EXPIRED);
-            });
+            case Cleaned cleaned ->
+                cleaned.expiredFiles().forEach(file -> {
+                    world.reach(RarePath.FILE_EXPIRED);
+                    world.reachIf(
+                            backfills(before)
+                                    .anyMatch(index -> file < index.plan().fileIds()),
+                            RarePath.FILE_EXPIRED_DURING_A_BACKFILL);
+                    world.reachIf(
+                            before.indexes().values().stream()
+                                    .anyMatch(index -> index.coverage().debt().contains(file)),
+                            RarePath.DEBT_EXPIRED);
+                });
             case TableDropped _ -> world.reach(RarePath.TABLE_DROPPED);
             default -> {}
         }
@@ -88,7 +107,8 @@ final class RecordPaths {
                 if (entries != null) {
                     // A writer's own entries lie in its sidecar.
                     world.reachIf(
-                            entries.stream().anyMatch(shard -> !shard.slice().location().endsWith(".part")),
+                            entries.stream()
+                                    .anyMatch(shard -> !shard.slice().location().endsWith(".part")),
                             RarePath.COMMIT_INDEXED_WHILE_CLOSING);
                 } else if (part.data() != null && index.maintained()) {
                     world.reach(index.ready() ? RarePath.STRAGGLER_AFTER_READY : RarePath.STRAGGLER_DURING_A_BUILD);
@@ -98,6 +118,7 @@ final class RecordPaths {
     }
 
     private static Stream<Index> backfills(TableState state) {
-        return state.indexes().values().stream().filter(index -> index.building() && !index.backfill().finished());
+        return state.indexes().values().stream()
+                .filter(index -> index.building() && !index.backfill().finished());
     }
 }

@@ -1,14 +1,15 @@
 package io.tidemark.simulation.check;
 
-import java.util.Arrays;
+import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.DataFile;
-import java.util.HashSet;
 import io.tidemark.timeline.state.Index;
-import java.util.List;
-import java.util.Set;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.simulation.world.Violation;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** What must hold of the table's state after every record. */
 final class StateInvariants {
     private StateInvariants() {}
@@ -42,7 +43,11 @@ final class StateInvariants {
     private static List<?> outlines(TableState state) {
         return state.indexes().values().stream()
                 .map(index -> List.of(
-                        index.plan(), index.status(), index.rowsDone(), index.coverage().runs().keySet(), index.coverage().debt()))
+                        index.plan(),
+                        index.status(),
+                        index.rowsDone(),
+                        index.coverage().runs().keySet(),
+                        index.coverage().debt()))
                 .toList();
     }
 
@@ -53,8 +58,11 @@ final class StateInvariants {
         }
         for (DataFile file : state.files().byId().values()) {
             Violation.unless(
-                    file.removedAt() <= state.horizon() || accounted.contains(file.id()) || awaitsBackfill(index, file.id()),
-                    () -> "File " + file.id() + " is neither covered by index " + index.name() + " nor its debt, at " + state.instant());
+                    file.removedAt() <= state.horizon()
+                            || accounted.contains(file.id())
+                            || awaitsBackfill(index, file.id()),
+                    () -> "File " + file.id() + " is neither covered by index " + index.name() + " nor its debt, at "
+                            + state.instant());
         }
     }
 
@@ -67,9 +75,12 @@ final class StateInvariants {
     }
 
     private static void checkOutcome(Index earlier, Index index) {
-        Violation.unless(earlier.building(), () -> "Index " + index.name() + " was " + earlier.status() + " and is now " + index.status());
+        Violation.unless(
+                earlier.building(),
+                () -> "Index " + index.name() + " was " + earlier.status() + " and is now " + index.status());
         Violation.unless(
                 !index.ready() || index.coverage().debt().isEmpty(),
-                () -> "Index " + index.name() + " became ready with debt " + index.coverage().debt());
+                () -> "Index " + index.name() + " became ready with debt "
+                        + index.coverage().debt());
     }
 }

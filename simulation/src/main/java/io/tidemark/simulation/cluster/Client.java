@@ -1,45 +1,46 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.AbortIndex;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.io.ByteArrayOutputStream;
-import io.tidemark.simulation.model.Cargo;
-import io.tidemark.simulation.model.Cells;
-import java.util.Collection;
-import java.util.stream.Collectors;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Commit;
 import io.tidemark.engine.command.CreateIndex;
-import java.time.Duration;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.format.run.Layout;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
-import java.util.Optional;
-import io.tidemark.simulation.check.Oracle;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.read.TableReader;
+import io.tidemark.engine.server.Server;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
-import io.tidemark.simulation.model.Question;
-import io.tidemark.simulation.world.RarePath;
-import io.tidemark.engine.read.ReadOptions;
-import io.tidemark.simulation.model.Reply;
-import io.tidemark.core.Scheduler;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.engine.server.Server;
-import io.tidemark.simulation.world.SimulatedProcess;
-import java.util.function.Supplier;
-import io.tidemark.engine.read.TableReader;
 import io.tidemark.format.part.TableSpec;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.simulation.world.Violation;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Cells;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** A user's process. Everything that it is told goes past the oracle. */
 public final class Client {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -85,7 +86,8 @@ public final class Client {
 
     /** The request gets the server, and the scheduler of the server's process. */
     public <T> T ask(String what, BiFunction<Server, Scheduler, T> request) {
-        Machine server = onlyServer != null ? onlyServer : cluster.world().dice().oneOf(cluster.servers());
+        Machine server =
+                onlyServer != null ? onlyServer : cluster.world().dice().oneOf(cluster.servers());
         cluster.world().note(() -> process.name() + " asks " + server.name() + ": " + what);
         return cluster.send(process, server, what, TIMEOUT, request);
     }
@@ -101,7 +103,8 @@ public final class Client {
         if (command instanceof AbortIndex abort) {
             oracle.allowToFail(abort.index());
         }
-        long instant = ask(command.getClass().getSimpleName(), (server, host) -> server.execute(Cluster.TABLE, command));
+        long instant =
+                ask(command.getClass().getSimpleName(), (server, host) -> server.execute(Cluster.TABLE, command));
         oracle.acknowledge(instant);
         return instant;
     }
@@ -138,11 +141,15 @@ public final class Client {
     public long commit(Write write) {
         Map<Boolean, List<String>> byIsFile = write.cargo().stream()
                 .collect(Collectors.partitioningBy(
-                        cargo -> cargo.kind() == Cargo.Kind.FILE, Collectors.mapping(Cargo::name, Collectors.toList())));
+                        cargo -> cargo.kind() == Cargo.Kind.FILE,
+                        Collectors.mapping(Cargo::name, Collectors.toList())));
         boolean repeat = oracle.model().instantOf(write).isPresent();
         try {
             long instant = execute(new Commit(
-                    write.requestId(), byIsFile.getOrDefault(false, List.of()), byIsFile.getOrDefault(true, List.of()), write.upsert()));
+                    write.requestId(),
+                    byIsFile.getOrDefault(false, List.of()),
+                    byIsFile.getOrDefault(true, List.of()),
+                    write.upsert()));
             oracle.judgeCommitted(write, instant);
             cluster.world().reachIf(repeat, RarePath.REPEAT_GOT_THE_FIRST_INSTANT);
             return instant;
@@ -176,7 +183,11 @@ public final class Client {
             oracle.model().check("a scan", instant, row -> true, rows);
         } else {
             Violation.unless(
-                    oracle.anyStateSince(floor, state -> state.findIndex(question.index()).filter(Index::ready).isPresent()),
+                    oracle.anyStateSince(
+                            floor,
+                            state -> state.findIndex(question.index())
+                                    .filter(Index::ready)
+                                    .isPresent()),
                     () -> "Index " + question.index() + " answered, and was not ready");
             oracle.model().check(question, instant, question::matches, rows);
         }
@@ -184,7 +195,10 @@ public final class Client {
     }
 
     public void verify(String index) {
-        Oracle.checkVerification(oracle.model(), index, ask("verify", (server, host) -> server.reader(Cluster.TABLE).verify(index, null)));
+        Oracle.checkVerification(
+                oracle.model(),
+                index,
+                ask("verify", (server, host) -> server.reader(Cluster.TABLE).verify(index, null)));
     }
 
     /** Waits until nothing is left, and fails the run if that takes a quarter of an hour. */
@@ -201,7 +215,9 @@ public final class Client {
         return ask("read", (server, host) -> {
             TableReader reader = server.reader(Cluster.TABLE);
             return Reply.drain(
-                    question == null ? reader.scan(options) : reader.lookup(question.index(), columns -> question.condition(), options),
+                    question == null
+                            ? reader.scan(options)
+                            : reader.lookup(question.index(), columns -> question.condition(), options),
                     () -> {
                         if (dawdling.isPositive()) {
                             host.sleep(dawdling);
@@ -211,7 +227,9 @@ public final class Client {
     }
 
     private void checkFresh(long floor, long instant) {
-        Violation.unless(instant >= floor, () -> "A read of the latest instant gave " + instant + ", after " + floor + " was acknowledged");
+        Violation.unless(
+                instant >= floor,
+                () -> "A read of the latest instant gave " + instant + ", after " + floor + " was acknowledged");
         oracle.acknowledge(instant);
     }
 

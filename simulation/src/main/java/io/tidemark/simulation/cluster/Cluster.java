@@ -1,33 +1,34 @@
 package io.tidemark.simulation.cluster;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import io.tidemark.simulation.world.Call;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.tidemark.simulation.world.Faults;
-import io.tidemark.store.ImportPolicy;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.simulation.world.Network;
-import io.tidemark.engine.NodeContext;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.simulation.check.Oracle;
-import io.tidemark.core.ReadCache;
-import io.tidemark.simulation.world.RemoteStore;
-import io.tidemark.timeline.state.Retention;
-import io.tidemark.core.Scheduler;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.engine.server.Server;
-import io.tidemark.engine.Settings;
-import io.tidemark.simulation.world.SimulatedProcess;
-import java.util.stream.Stream;
-import io.tidemark.engine.server.TableDefinition;
-import io.tidemark.engine.Transport;
-import io.tidemark.simulation.world.World;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.TableDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Faults;
+import io.tidemark.simulation.world.Network;
+import io.tidemark.simulation.world.RemoteStore;
+import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.simulation.world.World;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.Retention;
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** The real servers and workers on a simulated network and store, with one table that an oracle watches. */
 public final class Cluster {
     public static final String TABLE = "events";
@@ -114,11 +115,20 @@ public final class Cluster {
         return new NodeContext(process, storeOf(process), cache, transport, new CompositeMeterRegistry(), settings);
     }
 
-    <T> T send(SimulatedProcess from, Machine to, String what, Duration timeout, BiFunction<Server, Scheduler, T> request) {
-        return network.send(from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
+    <T> T send(
+            SimulatedProcess from,
+            Machine to,
+            String what,
+            Duration timeout,
+            BiFunction<Server, Scheduler, T> request) {
+        return network.send(
+                from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
     }
 
     private Machine server(String url) {
-        return servers.stream().filter(server -> server.name().equals(url)).findFirst().orElseThrow();
+        return servers.stream()
+                .filter(server -> server.name().equals(url))
+                .findFirst()
+                .orElseThrow();
     }
 }

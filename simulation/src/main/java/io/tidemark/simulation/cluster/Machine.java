@@ -1,17 +1,18 @@
 package io.tidemark.simulation.cluster;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.server.Server;
-import io.tidemark.simulation.world.SimulatedProcess;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.simulation.world.Violation;
 import io.tidemark.engine.worker.Worker;
+import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
 /** A server or a worker, through all its restarts. */
 public final class Machine {
     private static final Duration START_RETRY = Duration.ofMillis(200);

@@ -2,6 +2,7 @@ package io.tidemark.simulation.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a writer put into one part or one file of its own.
  *

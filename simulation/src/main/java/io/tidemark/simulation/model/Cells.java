@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The documented order and equality of values, stated without the product's key encoding. */
 public final class Cells {
     private Cells() {}
@@ -11,7 +12,10 @@ public final class Cells {
     @SuppressWarnings("unchecked")
     static int compare(Object one, Object other) {
         return switch (one) {
-            case String text -> Arrays.compare(text.codePoints().toArray(), ((String) other).codePoints().toArray());
+            case String text ->
+                Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) other).codePoints().toArray());
             // Adding zero turns -0 into 0, and every NaN is the same to Double.compare.
             case Double number -> Double.compare(number + 0.0, (Double) other + 0.0);
             default -> ((Comparable<Object>) one).compareTo(other);
@@ -21,7 +25,9 @@ public final class Cells {
     /** No comparison matches null. */
     static boolean equal(List<@Nullable Object> one, List<@Nullable Object> other) {
         for (int i = 0; i < one.size(); i++) {
-            if (!(one.get(i) instanceof Object mine && other.get(i) instanceof Object theirs && compare(mine, theirs) == 0)) {
+            if (!(one.get(i) instanceof Object mine
+                    && other.get(i) instanceof Object theirs
+                    && compare(mine, theirs) == 0)) {
                 return false;
             }
         }

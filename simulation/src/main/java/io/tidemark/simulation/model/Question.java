@@ -1,16 +1,17 @@
 package io.tidemark.simulation.model;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.tidemark.format.schema.Column;
 import io.tidemark.engine.read.Condition;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.format.run.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tidemark.format.schema.Schema;
+import org.jspecify.annotations.Nullable;
+
 /** A lookup's condition, and the same condition as a plain test of a row. */
 public record Question(String index, List<Integer> positions, Condition condition) {
     public static Question of(Schema schema, Index index, Condition condition) {
@@ -25,7 +26,9 @@ public record Question(String index, List<Integer> positions, Condition conditio
     public static Question random(Dice dice, TableModel model, Schema schema, Index index) {
         List<Integer> positions = positionsOf(schema, index.spec().columns());
         List<@Nullable Object[]> values = new ArrayList<>();
-        for (int tries = dice.among(1, 2, 4, 30); tries > 0 && !model.everWritten().isEmpty(); tries--) {
+        for (int tries = dice.among(1, 2, 4, 30);
+                tries > 0 && !model.everWritten().isEmpty();
+                tries--) {
             List<@Nullable Object> value = Cells.pick(dice.oneOf(model.everWritten()), positions);
             if (!value.contains(null)) {
                 values.add(value.toArray());
@@ -41,7 +44,8 @@ public record Question(String index, List<Integer> positions, Condition conditio
                 condition = dice.chance(0.3)
                         ? new Condition.IsNull()
                         : new Condition.Range(
-                                dice.nextBoolean() ? null : values.getFirst(), dice.nextBoolean() ? null : values.getLast());
+                                dice.nextBoolean() ? null : values.getFirst(),
+                                dice.nextBoolean() ? null : values.getLast());
             }
         }
         return new Question(index.name(), positions, condition);
@@ -52,7 +56,8 @@ public record Question(String index, List<Integer> positions, Condition conditio
         Object first = value.getFirst();
         return switch (condition) {
             case Condition.In in -> in.values().stream().anyMatch(wanted -> Cells.equal(value, Arrays.asList(wanted)));
-            case Condition.Prefix prefix -> first instanceof String text && text.startsWith(String.valueOf(prefix.leading()[0]));
+            case Condition.Prefix prefix ->
+                first instanceof String text && text.startsWith(String.valueOf(prefix.leading()[0]));
             case Condition.Range range ->
                 first != null && order(first, range.from(), 1) >= 0 && order(first, range.to(), -1) < 0;
             case Condition.IsNull _ -> first == null;

@@ -1,11 +1,12 @@
 package io.tidemark.simulation.model;
 
 import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.ReadStats;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.tidemark.engine.read.ReadStats;
+import org.jspecify.annotations.Nullable;
+
 /** A whole answer, or one page of it. */
 public record Reply(long instant, List<List<@Nullable Object>> rows, ReadStats stats, Optional<String> nextPage) {
     /** {@code beforeEachRow} lets a reader dawdle. */

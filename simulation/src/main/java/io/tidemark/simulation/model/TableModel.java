@@ -1,16 +1,17 @@
 package io.tidemark.simulation.model;
 
+import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import java.util.TreeMap;
-import io.tidemark.simulation.world.Violation;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The rows of a table at each instant, from nothing but what writers asked for and the order of their commits. */
 public final class TableModel {
     private final List<Integer> keyPositions;
@@ -69,13 +70,15 @@ public final class TableModel {
     }
 
     /** Throws unless the answer has exactly the rows that match at its instant, each as often as the model has it. */
-    public void check(Object what, long instant, Predicate<List<@Nullable Object>> matches, List<List<@Nullable Object>> answer) {
+    public void check(
+            Object what, long instant, Predicate<List<@Nullable Object>> matches, List<List<@Nullable Object>> answer) {
         Map<List<@Nullable Object>, Integer> surplus = new LinkedHashMap<>();
         answer.forEach(row -> surplus.merge(row, 1, Integer::sum));
         rowsAt(instant).stream().filter(matches).forEach(row -> surplus.merge(row, -1, Integer::sum));
         surplus.values().removeIf(count -> count == 0);
         Violation.unless(
-                surplus.isEmpty(), () -> "Wrong rows (1 extra, -1 missing) from " + what + " at " + instant + ": " + surplus);
+                surplus.isEmpty(),
+                () -> "Wrong rows (1 extra, -1 missing) from " + what + " at " + instant + ": " + surplus);
     }
 
     private void remove(List<List<@Nullable Object>> rows, List<@Nullable Object> key) {

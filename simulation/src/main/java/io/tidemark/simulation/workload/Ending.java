@@ -1,19 +1,20 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
-import java.util.Collection;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.engine.command.DropTable;
-import java.time.Duration;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.timeline.state.Index;
-import java.util.List;
 import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.simulation.check.Oracle;
-import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
-import io.tidemark.core.TidemarkException;
+
 /** Heals every fault, and checks that the cluster then finishes its work by itself. */
 final class Ending {
     static final Duration WORST_CLOCK_ERROR = Duration.ofHours(2);
@@ -40,7 +41,11 @@ final class Ending {
 
         // Lets every retention pass, beyond any time that a wrong clock has left in the log.
         cluster.machines().forEach(machine -> machine.setClockError(WORST_CLOCK_ERROR.multipliedBy(2)));
-        awaitNone("Files that should expire:", () -> oracle.state().files().byId().values().stream().filter(DataFile::removed).toList());
+        awaitNone(
+                "Files that should expire:",
+                () -> oracle.state().files().byId().values().stream()
+                        .filter(DataFile::removed)
+                        .toList());
         awaitNone("Garbage:", oracle::garbage);
         oracle.auditEverything();
 
@@ -52,10 +57,13 @@ final class Ending {
     }
 
     private void awaitIndexes() {
-        awaitNone("Indexes that are building or in debt:", () -> oracle.state().indexes().values().stream()
-                .filter(index -> index.building() || !index.coverage().debt().isEmpty())
-                .map(Index::name)
-                .toList());
+        awaitNone(
+                "Indexes that are building or in debt:",
+                () -> oracle.state().indexes().values().stream()
+                        .filter(index ->
+                                index.building() || !index.coverage().debt().isEmpty())
+                        .map(Index::name)
+                        .toList());
     }
 
     /** The first read of a lost run fails, names it, and has it rebuilt. */

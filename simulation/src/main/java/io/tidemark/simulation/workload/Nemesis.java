@@ -1,21 +1,22 @@
 package io.tidemark.simulation.workload;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.cluster.Cluster;
-import java.util.Collections;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Dice;
-import java.time.Duration;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Faults;
-import java.util.List;
-import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.RarePath;
-import io.tidemark.timeline.state.StoredRun;
-import java.util.stream.Stream;
-import io.tidemark.timeline.state.TableState;
 import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Harms the cluster. Each seed uses only some kinds of harm, so that no kind always hides another. */
 final class Nemesis {
     private static final double LONGEST_MILLIS = 15_000;
@@ -33,9 +34,16 @@ final class Nemesis {
     }
 
     void begin() {
-        List<Fate> fates = Arrays.stream(Fate.values()).filter(fate -> fate != Fate.DELIVERED).toList();
-        cluster.faults().setRates(new Faults.Rates(
-                dice.among(0.0, 0.001, 0.01), dice.among(0.0, 0.02, 0.08), dice.among(0.0, 0.005, 0.03), dice.among(0.0, 0.002, 0.01), some(fates)));
+        List<Fate> fates = Arrays.stream(Fate.values())
+                .filter(fate -> fate != Fate.DELIVERED)
+                .toList();
+        cluster.faults()
+                .setRates(new Faults.Rates(
+                        dice.among(0.0, 0.001, 0.01),
+                        dice.among(0.0, 0.02, 0.08),
+                        dice.among(0.0, 0.005, 0.03),
+                        dice.among(0.0, 0.002, 0.01),
+                        some(fates)));
     }
 
     void step() {
@@ -78,7 +86,8 @@ final class Nemesis {
         world.reach(RarePath.PARTITION);
         String victim = victim().name();
         Duration duration = duration();
-        for (String other : some(Stream.concat(cluster.machines().stream().map(Machine::name), Stream.of(Call.STORE)).toList())) {
+        for (String other : some(Stream.concat(cluster.machines().stream().map(Machine::name), Stream.of(Call.STORE))
+                .toList())) {
             int direction = dice.nextInt(4);
             if (direction != 0) {
                 cluster.faults().cut(victim, other, duration);
@@ -91,7 +100,8 @@ final class Nemesis {
 
     private void jumpClock() {
         world.reach(RarePath.CLOCK_JUMP);
-        victim().setClockError(dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
+        victim().setClockError(
+                        dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
     }
 
     /** Only a worker's output, since a writer's entries share their object with its keys. */

@@ -1,25 +1,26 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
-import io.tidemark.simulation.cluster.Client;
-import io.tidemark.simulation.cluster.Cluster;
-import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
-import io.tidemark.simulation.world.Dice;
 import io.tidemark.engine.command.DropIndex;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.timeline.state.Index;
-import io.tidemark.format.run.Layout;
 import io.tidemark.engine.command.LimitIndex;
-import java.util.List;
-import io.tidemark.simulation.check.Oracle;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
-import java.util.Set;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.core.TidemarkException;
+import java.util.List;
+import java.util.Set;
+
 /** Builds, limits, aborts and drops indexes, adds columns, and asks for compaction and cleanup. */
 final class Operator {
     private static final int MOST_INDEXES = 3;
@@ -42,7 +43,8 @@ final class Operator {
         try {
             switch (dice.nextInt(10)) {
                 case 0, 1 -> client.execute(new Compact(dice.chance(0.3)));
-                case 2, 3 -> client.execute(new Clean(dice.among(null, 0L, 0L, 3L), dice.chance(0.3)));
+                case 2, 3 ->
+                    client.execute(new Clean(dice.chance(0.25) ? null : dice.among(0L, 0L, 3L), dice.chance(0.3)));
                 case 4 -> addColumn(state.schema());
                 default -> {
                     if (dice.nextInt(MOST_INDEXES) >= indexes.size()) {
@@ -61,13 +63,18 @@ final class Operator {
 
     private void addColumn(Schema schema) {
         if (schema.columns().size() < MOST_COLUMNS) {
-            client.execute(new AddColumn(new ColumnDefinition("added" + schema.columns().size(), "long", false)));
+            client.execute(new AddColumn(
+                    new ColumnDefinition("added" + schema.columns().size(), "long", false)));
         }
     }
 
     private void plan(Schema schema) {
         List<String> columns = dice.among(
-                List.of("id"), List.of("id", "leg"), List.of("tag"), List.of("tag", "leg"), List.of(schema.columns().getLast().name()));
+                List.of("id"),
+                List.of("id", "leg"),
+                List.of("tag"),
+                List.of("tag", "leg"),
+                List.of(schema.columns().getLast().name()));
         Layout layout = dice.among(Layout.SORTED, Layout.HASH);
         // The name says what the index is, so a question stays valid if it is dropped and built again.
         client.plan(String.join("-", columns) + "." + layout, columns, layout, dice.among(0, 0, 5, 30));
@@ -76,7 +83,10 @@ final class Operator {
     private void alter(Index index) {
         if (index.building()) {
             client.execute(dice.<Command>among(
-                    new AbortIndex(index.id()), new DropIndex(index.id()), new LimitIndex(index.id(), 0), new LimitIndex(index.id(), 10)));
+                    new AbortIndex(index.id()),
+                    new DropIndex(index.id()),
+                    new LimitIndex(index.id(), 0),
+                    new LimitIndex(index.id(), 10)));
         } else if (!index.ready() || dice.chance(0.3)) {
             client.execute(new DropIndex(index.id()));
         }

@@ -1,16 +1,17 @@
 package io.tidemark.simulation.workload;
 
-import java.util.ArrayList;
+import io.tidemark.engine.Settings;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.timeline.state.Retention;
-import io.tidemark.engine.Settings;
 import java.util.TreeMap;
-import io.tidemark.simulation.world.World;
+
 /** One seed's story: a random table, cluster and crowd of users, some tens of seconds of faults, and a calm end. */
 public final class RandomRun {
     private final World world;
@@ -23,7 +24,8 @@ public final class RandomRun {
         this.world = world;
         this.dice = world.dice();
         Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY);
-        Retention retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
+        Retention retention =
+                new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
         world.note(() -> shape + " " + retention + " " + settings);
         this.cluster = new Cluster(world, shape.schema(), retention, settings);
@@ -57,7 +59,10 @@ public final class RandomRun {
         int writers = dice.between(1, 3);
         for (int i = 0; i < writers; i++) {
             Client client = user("writer-" + i);
-            repeat(client, Duration.ofMillis(dice.among(500L, 1200L) * writers), new Writer(client, dice, rows, dice.among(0.0, 0.3, 1.0))::step);
+            repeat(
+                    client,
+                    Duration.ofMillis(dice.among(500L, 1200L) * writers),
+                    new Writer(client, dice, rows, dice.among(0.0, 0.3, 1.0))::step);
         }
         if (dice.chance(0.15)) {
             startStragglers();

@@ -1,20 +1,21 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
-import java.time.Duration;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.simulation.check.Oracle;
-import io.tidemark.simulation.model.Question;
-import io.tidemark.simulation.world.RarePath;
-import io.tidemark.engine.read.ReadOptions;
-import io.tidemark.simulation.model.Reply;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.simulation.world.World;
+
 /** An analyst: scans, lookups and verification, at any instant, in pages, and sometimes slowly. */
 final class Reader {
     private final Client client;
@@ -32,7 +33,9 @@ final class Reader {
     void step() {
         TableState state = oracle.state();
         long floor = oracle.acknowledged();
-        Index index = state.indexes().isEmpty() || dice.chance(0.2) ? null : dice.oneOf(List.copyOf(state.indexes().values()));
+        Index index = state.indexes().isEmpty() || dice.chance(0.2)
+                ? null
+                : dice.oneOf(List.copyOf(state.indexes().values()));
         long oldest = Math.max(1, state.horizon() - 3);
         ReadOptions options = oldest < floor && dice.nextBoolean()
                 ? ReadOptions.LATEST.withAt(dice.nextLong(oldest, floor + 1))
@@ -71,7 +74,11 @@ final class Reader {
                 world.reach(RarePath.LOOKUP_OF_AN_UNREADY_INDEX);
                 // A page token is invalid once its index has given way to another of the same name.
                 yield index != null
-                        && oracle.anyStateSince(floor, state -> state.findIndex(index.name()).filter(Index::ready).isEmpty());
+                        && oracle.anyStateSince(
+                                floor,
+                                state -> state.findIndex(index.name())
+                                        .filter(Index::ready)
+                                        .isEmpty());
             }
             default -> oracle.explains(error);
         };

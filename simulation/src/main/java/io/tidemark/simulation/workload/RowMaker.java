@@ -1,16 +1,17 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.tidemark.simulation.world.Dice;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.tidemark.format.schema.Schema;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** Rows with few keys and values, so that they meet often. Each has a serial number, so no version passes for another. */
 final class RowMaker {
     /** The first two have the same 48-bit hash, and so have the other two when each is joined with leg 0. */
-    static final List<String> COLLIDING_IDS = List.of("@A", "@B", "@C", "@D");
+    static final List<String> COLLIDING_IDS = List.of("a1071rl4qey", "aocumfvbiz", "bqqi571oas", "bnoinrg3jq");
 
     private static final List<String> TAGS = Arrays.asList(null, "", "N1", "N1 2", "N2", "é", "\uE000", "\uD840\uDC00");
     private static final int FIRST_COLUMNS = 4;
@@ -27,16 +28,21 @@ final class RowMaker {
     }
 
     List<Object[]> rows(Schema schema) {
-        return Stream.generate(() -> row(schema)).limit(dice.between(1, mostRows)).toList();
+        return Stream.generate(() -> row(schema))
+                .limit(dice.between(1, mostRows))
+                .toList();
     }
 
     List<Object[]> keys(Schema schema) {
-        return rows(schema).stream().map(row -> Arrays.copyOf(row, schema.key().size())).toList();
+        return rows(schema).stream()
+                .map(row -> Arrays.copyOf(row, schema.key().size()))
+                .toList();
     }
 
     private Object[] row(Schema schema) {
         Object[] row = Arrays.copyOf(
-                new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS)}, schema.columns().size());
+                new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS)},
+                schema.columns().size());
         for (int added = FIRST_COLUMNS; added < row.length; added++) {
             if (dice.chance(0.7)) {
                 row[added] = dice.nextLong(-2, 3);

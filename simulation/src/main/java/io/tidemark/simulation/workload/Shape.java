@@ -1,9 +1,10 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.format.schema.ColumnDefinition;
-import java.util.List;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import java.util.List;
+
 /** The kinds of table. All have the same columns at first. */
 enum Shape {
     NO_KEY(List.of()),

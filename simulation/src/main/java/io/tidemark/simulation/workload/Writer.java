@@ -1,19 +1,20 @@
 package io.tidemark.simulation.workload;
 
-import java.util.ArrayList;
-import io.tidemark.simulation.model.Cargo;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Dice;
 import java.time.Duration;
-import io.tidemark.core.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.format.part.PartKind;
-import io.tidemark.format.schema.Schema;
 import java.util.stream.Stream;
-import io.tidemark.format.part.TableSpec;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.simulation.model.Write;
+import org.jspecify.annotations.Nullable;
+
 /** An ingest job, with all the habits that real ones have. */
 final class Writer {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -47,7 +48,8 @@ final class Writer {
             }
             case 1, 2 -> commitLater(dice.millis(500, 20_000), write);
             case 3, 4 -> {
-                commitLater(Duration.ZERO, dice.nextBoolean() ? write : client.newRequest(write.cargo(), write.upsert()));
+                commitLater(
+                        Duration.ZERO, dice.nextBoolean() ? write : client.newRequest(write.cargo(), write.upsert()));
                 commit(write);
             }
             default -> commit(write);
@@ -58,7 +60,10 @@ final class Writer {
     void importFiles() {
         Schema schema = client.table().schema();
         commit(client.newRequest(
-                Stream.generate(() -> client.writeFile(schema, rows.rows(schema))).limit(dice.between(1, 8)).toList(), false));
+                Stream.generate(() -> client.writeFile(schema, rows.rows(schema)))
+                        .limit(dice.between(1, 8))
+                        .toList(),
+                false));
     }
 
     private Write prepare() {
@@ -66,14 +71,18 @@ final class Writer {
         if (spec == null || !unaware || dice.chance(0.2)) {
             spec = client.table().spec();
         }
-        TableSpec known = unaware && dice.nextBoolean() ? new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of()) : spec;
+        TableSpec known = unaware && dice.nextBoolean()
+                ? new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of())
+                : spec;
         int count = dice.among(1, 1, 1, 2, 3);
         int files = unaware && dice.chance(0.3) ? dice.between(1, count) : 0;
         List<Cargo> cargo = new ArrayList<>();
         while (cargo.size() < count - files) {
-            cargo.add(known.schema().keyed() && dice.chance(0.2)
-                    ? client.upload(known, PartKind.DELETES, rows.keys(known.schema()))
-                    : client.upload(known, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(known.schema())));
+            cargo.add(
+                    known.schema().keyed() && dice.chance(0.2)
+                            ? client.upload(known, PartKind.DELETES, rows.keys(known.schema()))
+                            : client.upload(
+                                    known, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(known.schema())));
         }
         while (cargo.size() < count) {
             cargo.add(client.writeFile(known.schema(), rows.rows(known.schema())));

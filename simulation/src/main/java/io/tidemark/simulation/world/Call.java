@@ -1,6 +1,5 @@
 package io.tidemark.simulation.world;
 
-
 /**
  * A request from one process to another, or to the store.
  *

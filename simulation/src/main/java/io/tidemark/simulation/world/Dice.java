@@ -2,8 +2,9 @@ package io.tidemark.simulation.world;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
 /** Seeded random choices. */
 public final class Dice implements RandomGenerator {
     private final SplittableRandom random;

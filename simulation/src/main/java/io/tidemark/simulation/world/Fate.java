@@ -1,6 +1,7 @@
 package io.tidemark.simulation.world;
 
 import org.jspecify.annotations.Nullable;
+
 /** What the network does to a call. */
 public enum Fate {
     DELIVERED(null),

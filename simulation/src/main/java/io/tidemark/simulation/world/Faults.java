@@ -1,9 +1,10 @@
 package io.tidemark.simulation.world;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+
 /** The faults in force: random ones at some rates, cut links, and pause points. At first there are none. */
 public final class Faults {
     /**
@@ -70,10 +71,13 @@ public final class Faults {
         if (call.verb() == Call.Verb.ASK) {
             return world.dice().chance(rates.network());
         }
-        return world.dice().chance(call.writes() && call.subject().startsWith("log/") ? rates.logWrites() : rates.store());
+        return world.dice()
+                .chance(call.writes() && call.subject().startsWith("log/") ? rates.logWrites() : rates.store());
     }
 
     long threadStallNanos() {
-        return world.dice().chance(rates.threadStalls()) ? world.dice().millis(1, 3000).toNanos() : 0;
+        return world.dice().chance(rates.threadStalls())
+                ? world.dice().millis(1, 3000).toNanos()
+                : 0;
     }
 }

@@ -1,9 +1,10 @@
 package io.tidemark.simulation.world;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Predicate;
 import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
 /** A named pause point: it stops the next matching call, just before it is sent, until it is released. */
 public final class Hold {
     final Predicate<Call> matches;

@@ -1,11 +1,12 @@
 package io.tidemark.simulation.world;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.random.RandomGenerator;
 import io.tidemark.core.Scheduler;
-import java.util.function.Supplier;
 import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
 /** Runs everything at once on the caller's thread, so that a check can use the product between two steps. */
 public final class InlineScheduler implements Scheduler {
     private final World world;

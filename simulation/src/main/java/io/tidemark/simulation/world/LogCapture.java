@@ -1,8 +1,8 @@
 package io.tidemark.simulation.world;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.tidemark.core.TidemarkException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.Marker;
@@ -13,6 +13,7 @@ import org.slf4j.helpers.MessageFormatter;
 import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
+
 /** Sends the product's log to the trace. Background loops log what they did not expect, so that fails the run. */
 public final class LogCapture implements SLF4JServiceProvider {
     static final ScopedValue<World> WORLD = ScopedValue.newInstance();

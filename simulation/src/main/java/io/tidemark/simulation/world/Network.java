@@ -1,9 +1,10 @@
 package io.tidemark.simulation.world;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.tidemark.core.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+
 /** Carries calls to servers and to the store, with latency and with whatever fate the faults choose. */
 public final class Network {
     private static final double LONGEST_DELAY_MILLIS = 20_000;

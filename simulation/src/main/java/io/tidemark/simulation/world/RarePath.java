@@ -1,6 +1,5 @@
 package io.tidemark.simulation.world;
 
-
 /** What a run has to reach for its passing to mean something. */
 public enum RarePath {
     CRASH,

@@ -1,22 +1,23 @@
 package io.tidemark.simulation.world;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.tidemark.core.ErrorCode;
-import java.util.List;
 import io.tidemark.core.MissingObjectException;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import java.util.Optional;
 import io.tidemark.store.Slice;
-import java.util.function.Supplier;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Upload;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The store as one process sees it, across the network. */
 public final class RemoteStore implements ObjectStore {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -29,7 +30,12 @@ public final class RemoteStore implements ObjectStore {
     private final SimulatedProcess process;
 
     public RemoteStore(
-            World world, Faults faults, Network network, ObjectStore objects, StoreWatcher watcher, SimulatedProcess process) {
+            World world,
+            Faults faults,
+            Network network,
+            ObjectStore objects,
+            StoreWatcher watcher,
+            SimulatedProcess process) {
         this.world = world;
         this.faults = faults;
         this.network = network;

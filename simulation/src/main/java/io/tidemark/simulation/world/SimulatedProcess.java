@@ -1,17 +1,18 @@
 package io.tidemark.simulation.world;
 
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import io.tidemark.core.Scheduler;
 import java.util.function.Supplier;
-import io.tidemark.core.TidemarkException;
+import java.util.random.RandomGenerator;
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
+import org.jspecify.annotations.Nullable;
+
 /** One life of a process. Its threads are continuations, and each runs until it waits. */
 public final class SimulatedProcess implements Scheduler {
     static final long EPOCH_MILLIS = 1_800_000_000_000L;

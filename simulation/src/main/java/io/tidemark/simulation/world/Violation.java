@@ -1,7 +1,8 @@
 package io.tidemark.simulation.world;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** A broken invariant. It is an error, so that no handler in the product takes it for a passing fault. */
 public final class Violation extends AssertionError {
     public Violation(String message) {

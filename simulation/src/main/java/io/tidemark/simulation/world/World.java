@@ -1,14 +1,15 @@
 package io.tidemark.simulation.world;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
+
 /** Virtual time and one queue of events. Everything that happens follows from the seed. */
 public final class World {
     private static final long MOST_STEPS = 5_000_000;

@@ -88,6 +88,11 @@ public final class TableLog {
                 .toList());
     }
 
+    /** The records in a slot's bytes. */
+    public static Batch decode(byte[] bytes, String location) {
+        return BATCH.decode(bytes, location);
+    }
+
     static byte[] encode(Batch batch) {
         return BATCH.encode(batch);
     }
@@ -116,7 +121,7 @@ public final class TableLog {
     /** Applies the slot after a head. The caller has checked the boundary since it read the bytes. */
     Head replay(Head head, byte[] bytes) {
         String location = slot(head.slot() + 1);
-        Batch batch = BATCH.decode(bytes, location);
+        Batch batch = decode(bytes, location);
         if (!batch.previousToken().equals(head.token())) {
             throw new DamagedObjectException(location, "it does not continue the slot before it");
         }
