@@ -7,5 +7,11 @@ import picocli.CommandLine.Command;
         name = "bench",
         description = "Makes shipment tables and traffic from a seed, measures, checks every answer against a model,"
                 + " and prints one JSON line last.",
-        subcommands = {GenerateCommand.class, BuildCommand.class, LookupCommand.class, JobCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            BuildCommand.class,
+            LookupCommand.class,
+            JobCommand.class,
+            MetadataCommand.class
+        })
 public final class BenchCommand {}

@@ -4,6 +4,7 @@ package io.tidemark.bench.measure;
  * What nodes used. Memory is the peak since each process started.
  *
  * @param busiestServerCoreSeconds usually the sequencer's
+ * @param backfillRows the rows of all sorting tasks that began, finished or not
  */
 public record Usage(
         double coreSeconds,
@@ -13,4 +14,5 @@ public record Usage(
         long peakWorkerBytes,
         long storeRequests,
         long storeBytesRead,
-        long storeBytesWritten) {}
+        long storeBytesWritten,
+        long backfillRows) {}

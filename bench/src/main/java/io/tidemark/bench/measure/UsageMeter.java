@@ -50,7 +50,8 @@ public final class UsageMeter {
                 peakMemory(isServer.getOrDefault(false, List.of())),
                 (long) growth(all, "/store/requests").sum(),
                 (long) growth(all, "/store/bytes_read").sum(),
-                (long) growth(all, "/store/bytes_written").sum());
+                (long) growth(all, "/store/bytes_written").sum(),
+                (long) growth(all, "/backfill_rows").sum());
     }
 
     private void sample() {

@@ -1,9 +1,15 @@
 package io.tidemark.bench.rig;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.node.local.LocalCluster;
 import io.tidemark.node.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,6 +37,29 @@ public final class Faults {
                 .findFirst()
                 .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The cluster has no node at " + url))
                 .name();
+    }
+
+    /** A client that talks to this server alone. */
+    public TidemarkClient clientOf(String name) {
+        return NodeStats.clientOf(List.of(URI.create(cluster.node(name).url())))
+                .patience(Duration.ofMinutes(5))
+                .build();
+    }
+
+    /** Makes each server collect its garbage in full. */
+    void collectGarbage() {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        for (LocalNode server : cluster.servers()) {
+            try {
+                new ProcessBuilder(jcmd, Long.toString(server.pid()), "GC.run")
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .onExit()
+                        .join();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     public void kill(List<String> names) {

@@ -72,6 +72,19 @@ public final class Rig implements AutoCloseable {
         return files;
     }
 
+    public ObjectStore store() {
+        return store;
+    }
+
+    public long largestLiveServerHeap() {
+        faults().collectGarbage();
+        return servers.stream()
+                .flatMap(url -> stats.of(url).stream())
+                .mapToLong(reading -> reading.required("heap_used_bytes").asLong())
+                .max()
+                .orElse(0);
+    }
+
     public boolean keeps() {
         return options.keep;
     }

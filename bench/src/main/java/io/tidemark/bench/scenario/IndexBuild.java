@@ -24,6 +24,7 @@ final class IndexBuild {
             long rowsPerSecondPerCore,
             long rowsPerCoreSecond,
             double indexBytesPerRow,
+            double sortedTwicePercent,
             Usage usage,
             List<JsonNode> indexes,
             @JsonIgnore Window window) {}
@@ -95,6 +96,7 @@ final class IndexBuild {
                 Math.round(rows / window.seconds() / trial.rig().cores()),
                 Math.round(rows / usage.coreSeconds()),
                 (double) sum(indexes, "bytes") / Math.max(rows, storedRows),
+                Math.max(0, usage.backfillRows() * 100.0 / rows - 100),
                 usage,
                 indexes,
                 window);

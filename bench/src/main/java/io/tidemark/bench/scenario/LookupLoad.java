@@ -7,6 +7,7 @@ import io.tidemark.bench.model.Question;
 import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.bench.traffic.Lookups;
 import io.tidemark.bench.traffic.QuestionMix;
+import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,9 @@ public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolea
             meanwhile.run();
             window = Window.since(start);
         } finally {
-            stops.forEach(Runnable::run);
+            // All at once, or one kind would go on while the last of another are awaited.
+            Scheduler scheduler = trial.rig().scheduler();
+            stops.stream().map(scheduler::start).toList().forEach(scheduler::await);
         }
         List<Result> results = new ArrayList<>();
         lookups.forEach((kind, done) -> {

@@ -96,8 +96,7 @@ public record MainJob(
         Faults faults = trial.rig().faults();
         build.awaitShare(kill.share);
         List<String> nodes = switch (kill) {
-            case SEQUENCER ->
-                List.of(faults.nodeAt(trial.get("").required("sequencer").asText()));
+            case SEQUENCER -> List.of(trial.sequencer());
             case WORKER -> List.of(faults.workers().getFirst());
             case WORKERS -> faults.workers();
             case ALL ->

@@ -87,6 +87,18 @@ public final class Trial implements AutoCloseable {
                 workload, ledger, settings.retention().multipliedBy(4).dividedBy(5));
     }
 
+    /** Another table with the same traffic and settings. */
+    Trial withOneRow() {
+        TableShape shape = workload.shape();
+        TableShape oneRow = new TableShape(shape.seed(), 1, 1, shape.width(), shape.key(), shape.ids());
+        return new Trial(rig, new Workload(oneRow, workload.traffic()), settings);
+    }
+
+    /** The name of the local node that sequences the table. */
+    String sequencer() {
+        return rig.faults().nodeAt(get("").required("sequencer").asText());
+    }
+
     Rig rig() {
         return rig;
     }

@@ -1,6 +1,7 @@
 package io.tidemark.bench.traffic;
 
 import io.tidemark.bench.measure.Samples;
+import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.model.Judge;
 import io.tidemark.bench.model.Ledger;
 import io.tidemark.bench.rig.Dataset;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writers. Each batch is written and committed when it is due, and its instant goes into the ledger. */
@@ -32,6 +34,7 @@ public final class Ingest {
     private final AtomicInteger retries = new AtomicInteger();
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private @Nullable OpenLoop loop;
+    private int flooded;
 
     public Ingest(Scheduler scheduler, Table table, Dataset dataset, Workload workload, Ledger ledger) {
         this.scheduler = scheduler;
@@ -47,9 +50,22 @@ public final class Ingest {
             loop = new OpenLoop(
                     scheduler,
                     workload.traffic()::due,
-                    (batch, due) -> write(writer, batch, due),
+                    (number, due) -> write(writer, flooded + number, due),
                     failure -> judge.fault("A write failed: " + failure));
         }
+    }
+
+    /** Before {@link #start}: uploads batches, and then times all writers committing them with no pause. */
+    public Window flood(int count) {
+        TableWriter writer = table.writer();
+        List<Integer> batches =
+                IntStream.range(flooded, flooded + count).boxed().toList();
+        List<List<String>> uploads =
+                scheduler.map(batches, Runtime.getRuntime().availableProcessors(), batch -> upload(writer, batch));
+        long start = System.nanoTime();
+        scheduler.map(batches, workload.traffic().writers(), batch -> commit(batch, uploads.get(batch - flooded)));
+        flooded += count;
+        return Window.since(start);
     }
 
     /** Lets held commits go, and returns when every commit has its outcome. */
@@ -75,21 +91,31 @@ public final class Ingest {
     }
 
     private void write(TableWriter writer, int batch, long dueNanos) {
-        boolean unaware = workload.traffic().unaware(batch);
-        List<String> uploads = patiently(() -> unaware ? List.of(dataset.writeBatch(batch)) : prepare(writer, batch));
+        List<String> uploads = upload(writer, batch);
         boolean held = workload.traffic().heldBack(batch);
         if (held) {
             scheduler.awaitDone(stopping, workload.traffic().hold());
         }
-        String requestId = "batch-" + batch;
         long called = System.nanoTime();
-        long instant = patiently(() ->
-                (unaware ? table.register(requestId, uploads) : table.commit(requestId, uploads)).instantOrThrow());
-        ledger.add(batch, instant);
+        commit(batch, uploads);
         if (!held) {
             commitCalls.add(called);
             writes.add(dueNanos);
         }
+    }
+
+    private List<String> upload(TableWriter writer, int batch) {
+        return patiently(
+                () -> workload.traffic().unaware(batch) ? List.of(dataset.writeBatch(batch)) : prepare(writer, batch));
+    }
+
+    private long commit(int batch, List<String> uploads) {
+        boolean unaware = workload.traffic().unaware(batch);
+        String requestId = "batch-" + batch;
+        long instant = patiently(() ->
+                (unaware ? table.register(requestId, uploads) : table.commit(requestId, uploads)).instantOrThrow());
+        ledger.add(batch, instant);
+        return instant;
     }
 
     private List<String> prepare(TableWriter writer, int batch) {

@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
@@ -42,7 +43,9 @@ public record ProcessRoutes(
                 .put("cpu_seconds", ProcessUsage.cpuSeconds())
                 .put("peak_memory_bytes", ProcessUsage.peakMemoryBytes())
                 .put("heap_used_bytes", ProcessUsage.heapUsedBytes())
-                .put("cache_bytes", cache.usedBytes());
+                .put("cache_bytes", cache.usedBytes())
+                .put("backfill_rows", (long)
+                        metrics.registry().counter(IndexFiles.BACKFILL_ROWS).count());
         Map<RequestKind, CountingStore.Count> counts = store.counts();
         stats.putObject("store")
                 .put(
