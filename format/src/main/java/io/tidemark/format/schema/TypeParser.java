@@ -4,10 +4,10 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Reads the grammar that {@link Types} gives. */
@@ -85,7 +85,7 @@ final class TypeParser {
     private Type struct(int depth) {
         expect('<');
         List<Column> fields = new ArrayList<>();
-        Set<String> names = new HashSet<>();
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         do {
             String name = accept('`') ? quotedName() : word();
             if (name.isEmpty() || !names.add(name)) {

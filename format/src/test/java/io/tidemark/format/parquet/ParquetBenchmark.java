@@ -14,7 +14,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Prints the single-core speed of writing, key scans and fetches, in memory. See docs/types.md for the command. */
+/** Prints the work done in a second of the process's CPU time, in memory. docs/parquet.md has the command. */
 public final class ParquetBenchmark {
     private static final int RUNS = 7;
     private static final long RUN_NANOS = 400_000_000;
@@ -78,16 +78,18 @@ public final class ParquetBenchmark {
 
     private static void measure(String name, IntSupplier work) {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var system = (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         double[] rates = new double[RUNS];
         double garbage = 0;
         for (int run = -3; run < RUNS; run++) {
             long allocated = threads.getCurrentThreadAllocatedBytes();
-            long start = System.nanoTime();
+            long start = system.getProcessCpuTime();
+            long end = threads.getCurrentThreadCpuTime() + RUN_NANOS;
             long done = 0;
-            while (System.nanoTime() - start < RUN_NANOS) {
+            while (threads.getCurrentThreadCpuTime() < end) {
                 done += work.getAsInt();
             }
-            rates[Math.max(0, run)] = done * 1e9 / (System.nanoTime() - start);
+            rates[Math.max(0, run)] = done * 1e9 / (system.getProcessCpuTime() - start);
             garbage = (threads.getCurrentThreadAllocatedBytes() - allocated) / (double) done;
         }
         Arrays.sort(rates);

@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
@@ -100,10 +101,7 @@ public final class Codecs {
                     produced += lz4(frames.array(), start, length, target, produced, size - produced);
                 }
             }
-        } catch (LZ4Exception
-                | IllegalArgumentException
-                | IndexOutOfBoundsException
-                | java.nio.BufferUnderflowException e) {
+        } catch (LZ4Exception | IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
             produced = -1;
         }
         return produced == size ? size : lz4(source.array(), source.position(), source.remaining(), target, 0, size);

@@ -10,6 +10,8 @@ public final class Page {
     /** Bounds what a damaged header can make a reader allocate. */
     public static final int MAX_ENTRIES = 1 << 26;
 
+    static final int MAX_BYTES = 1 << 30;
+
     private static final int[] NO_INTS = {};
 
     final PlainValues plain = new PlainValues();

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
 public final class PageStream {
     private static final int MAX_HEADER_BYTES = 16 << 20;
-    private static final int MAX_PAGE_BYTES = 1 << 30;
+    /** The most that zstd can achieve. Of the other codecs only Brotli can do better. */
+    private static final long MAX_COMPRESSION_RATIO = 1 << 15;
 
     private final Chunk chunk;
     private final Window window;
@@ -106,10 +108,12 @@ public final class PageStream {
     private ByteBuffer readBody(PageHeader header) {
         int length = header.getCompressed_page_size();
         int decompressed = header.getUncompressed_page_size();
-        if (length < 0
-                || length > window.remaining()
-                || decompressed < 0
-                || Math.max(length, decompressed) > MAX_PAGE_BYTES) {
+        boolean plausible = length >= 0
+                && length <= window.remaining()
+                && decompressed >= 0
+                && Math.max(length, decompressed) <= Page.MAX_BYTES
+                && (decompressed <= length * MAX_COMPRESSION_RATIO || chunk.codec() == CompressionCodec.BROTLI);
+        if (!plausible) {
             throw damagedPage("has an impossible size", null);
         }
         ByteBuffer body = window.view(length);

@@ -4,60 +4,41 @@ import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Physical;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
-import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.bytes.LittleEndianDataOutputStream;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ValuesType;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.bitpacking.ByteBitPackingValuesReader;
 import org.apache.parquet.column.values.bitpacking.Packer;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.Type.Repetition;
 
-/** Has parquet-java translate the delta, split and bit-packed encodings into the two that the lean reader knows. */
+/** Translates the other encodings into PLAIN and {@link Hybrid}, so that all else deals with only those two. */
 final class RareEncodings {
-    private static final int MAX_DELTA_BLOCK_VALUES = 1 << 20;
+
     private static final int FIRST_SLAB_BYTES = 64;
     private static final int MAX_SLAB_BYTES = 1 << 20;
 
     private RareEncodings() {}
 
     static ByteBuffer toPlain(Leaf leaf, Encoding encoding, ByteBuffer data, int count) throws IOException {
-        if (encoding == Encoding.BIT_PACKED || (encoding == Encoding.RLE && leaf.physical() != Physical.BOOLEAN)) {
-            throw new IllegalArgumentException(leaf.physical() + " values cannot be " + encoding);
+        Physical physical = leaf.physical();
+        boolean bytes = physical == Physical.BYTE_ARRAY || physical == Physical.FIXED_LEN_BYTE_ARRAY;
+        if (bytes && (encoding == Encoding.DELTA_BYTE_ARRAY || encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
+            return DeltaEncodings.byteArrays(stream(data), encoding == Encoding.DELTA_BYTE_ARRAY, leaf.width(), count);
         }
-        if (encoding.name().startsWith("DELTA")) {
-            checkDeltaHeader(stream(data), count);
+        if (encoding == Encoding.DELTA_BINARY_PACKED && (physical == Physical.INT32 || physical == Physical.INT64)) {
+            return drain(DeltaEncodings.integers(stream(data), count), leaf.width(), count);
         }
-        PrimitiveType type = new PrimitiveType(
-                Repetition.REQUIRED,
-                PrimitiveType.PrimitiveTypeName.valueOf(javaName(leaf.physical())),
-                leaf.width(),
-                "value");
-        ValuesReader reader = org.apache.parquet.column.Encoding.valueOf(encoding.name())
-                .getValuesReader(new ColumnDescriptor(new String[] {"value"}, type, 0, 0), ValuesType.VALUES);
-        reader.initFromPage(count, stream(data));
-        ByteArrayOutputStream plain = new ByteArrayOutputStream();
-        LittleEndianDataOutputStream out = new LittleEndianDataOutputStream(plain);
-        for (int i = 0; i < count; i++) {
-            switch (leaf.physical()) {
-                case BOOLEAN -> out.writeBoolean(reader.readBoolean());
-                case INT32 -> out.writeInt(reader.readInteger());
-                case INT64 -> out.writeLong(reader.readLong());
-                case FLOAT -> out.writeFloat(reader.readFloat());
-                case DOUBLE -> out.writeDouble(reader.readDouble());
-                case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 -> write(reader.readBytes(), leaf.width(), out);
-            }
+        if (encoding == Encoding.BYTE_STREAM_SPLIT
+                && leaf.width() > 0
+                && data.remaining() == (long) leaf.width() * count) {
+            return interleave(data, leaf.width(), count);
         }
-        return ByteBuffer.wrap(plain.toByteArray());
+        if (encoding == Encoding.RLE && physical == Physical.BOOLEAN) {
+            return booleans(data, count);
+        }
+        throw new IllegalArgumentException("it does not hold " + count + " " + physical + " values as " + encoding);
     }
 
     static ByteBuffer bitPackedLevels(ByteBuffer data, int maxLevel, int count) throws IOException {
@@ -74,27 +55,32 @@ final class RareEncodings {
         }
     }
 
-    /** parquet-java allocates whatever these numbers say. */
-    private static void checkDeltaHeader(InputStream in, int count) throws IOException {
-        int blockValues = BytesUtils.readUnsignedVarInt(in);
-        int miniBlocks = BytesUtils.readUnsignedVarInt(in);
-        int values = BytesUtils.readUnsignedVarInt(in);
-        if (blockValues > MAX_DELTA_BLOCK_VALUES || miniBlocks <= 0 || miniBlocks > blockValues || values != count) {
-            throw new IllegalArgumentException("its delta header does not fit it");
+    private static ByteBuffer drain(ValuesReader reader, int width, int count) {
+        byte[] plain = new byte[count * width + Long.BYTES];
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putLong(plain, i * width, reader.readLong());
         }
+        return ByteBuffer.wrap(plain, 0, count * width);
     }
 
-    private static void write(Binary value, int width, LittleEndianDataOutputStream out) throws IOException {
-        if (width == 0) {
-            out.writeInt(value.length());
-        } else if (value.length() != width) {
-            throw new IllegalArgumentException("a value is not " + width + " bytes long");
+    private static ByteBuffer interleave(ByteBuffer streams, int width, int count) {
+        byte[] plain = new byte[width * count];
+        for (int place = 0; place < width; place++) {
+            for (int i = 0; i < count; i++) {
+                plain[i * width + place] = streams.get();
+            }
         }
-        value.writeTo((OutputStream) out);
+        return ByteBuffer.wrap(plain);
     }
 
-    private static String javaName(Physical physical) {
-        return physical == Physical.BYTE_ARRAY ? "BINARY" : physical.name();
+    private static ByteBuffer booleans(ByteBuffer data, int count) {
+        int[] bits = new int[count];
+        Hybrid.decode(data.position(data.position() + Integer.BYTES), 1, bits, count, 1);
+        byte[] plain = new byte[count];
+        for (int i = 0; i < count; i++) {
+            plain[i] = (byte) bits[i];
+        }
+        return ByteBuffer.wrap(plain);
     }
 
     private static ByteBufferInputStream stream(ByteBuffer data) {

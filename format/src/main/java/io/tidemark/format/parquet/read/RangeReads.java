@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Byte ranges of one file that are wanted together. Near ones share a request, and requests go out in parallel. */
 final class RangeReads {
     private static final int MAX_JOINED_BYTES = 8 << 20;
-    private static final int PARALLEL_REQUESTS = 16;
+    private static final int PARALLEL_REQUESTS = 32;
 
     static final class Range {
         private final long start;

@@ -7,7 +7,9 @@ import java.util.List;
 
 /** Rows by position. With the footer cached this takes two rounds of parallel reads, and one once indexes are too. */
 public final class RowFetch {
-    private static final int MAX_GAP_BYTES = 128 << 10;
+    /** On MinIO a request costs about as much as this many bytes; on a slower store, more. */
+    private static final int MAX_GAP_BYTES = 256 << 10;
+
     private static final int PARALLEL_GROUPS = 4;
     private static final int PARALLEL_SCANS = 8;
 

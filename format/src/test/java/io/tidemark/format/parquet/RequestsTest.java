@@ -1,0 +1,65 @@
+package io.tidemark.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.format.schema.Column;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** On object storage, requests and bytes are the cost. */
+class RequestsTest {
+    private final Fixture fixture = new Fixture();
+    private final List<Slice> reads = Collections.synchronizedList(new ArrayList<>());
+    private final List<Column> columns =
+            Fixture.schema("id long", "status string", "payload binary").columns();
+    private final ParquetReader reader = open();
+
+    @Test
+    void aKeyScanReadsItsColumnOnceAndNothingElse() {
+        assertThat(Fixture.keys(reader, columns.subList(0, 1))).hasSize(20_000);
+
+        assertThat(reads)
+                .singleElement()
+                .satisfies(read -> assertThat(read.length()).isLessThan(20_000 * 9));
+    }
+
+    @Test
+    void aWarmFetchReadsOnePageOfEachColumn() {
+        reader.fetch(columns, new int[] {1});
+        reads.clear();
+
+        assertThat(reader.fetch(columns.subList(1, 3), new int[] {15_000})).hasSize(1);
+
+        assertThat(reads)
+                .hasSize(2)
+                .allSatisfy(read -> assertThat(read.length()).isLessThan(9_000));
+    }
+
+    private ParquetReader open() {
+        Random random = new Random(1);
+        List<Object[]> rows = new ArrayList<>();
+        for (int i = 0; i < 20_000; i++) {
+            byte[] payload = new byte[200];
+            random.nextBytes(payload);
+            rows.add(new Object[] {random.nextLong(), "status " + random.nextInt(5), payload});
+        }
+        ObjectStore recording = new ForwardingStore(fixture.store) {
+            @Override
+            public void read(Slice slice, String etag, byte[] target, int targetOffset) {
+                reads.add(slice);
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        ParquetReader opened = new ParquetFiles(recording, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 1 << 20))
+                .open(fixture.write("file", columns, rows));
+        reads.clear();
+        return opened;
+    }
+}
