@@ -13,6 +13,7 @@ import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.Supplier;
 
 /** Heals every fault, and checks that the cluster then finishes its work by itself. */
@@ -25,6 +26,7 @@ final class Ending {
     private final Cluster cluster;
     private final Oracle oracle;
     private final Client client;
+    private Duration clockError = WORST_CLOCK_ERROR;
 
     Ending(Cluster cluster, Client client) {
         this.cluster = cluster;
@@ -39,14 +41,12 @@ final class Ending {
         oracle.auditEverything();
         oracle.state().indexes().values().stream().filter(Index::ready).forEach(this::verifyAfterRepair);
 
-        // Lets every retention pass, beyond any time that a wrong clock has left in the log.
-        cluster.machines().forEach(machine -> machine.setClockError(WORST_CLOCK_ERROR.multipliedBy(2)));
-        awaitNone(
-                "Files that should expire:",
-                () -> oracle.state().files().byId().values().stream()
-                        .filter(DataFile::removed)
-                        .toList());
-        awaitNone("Garbage:", oracle::garbage);
+        awaitNone("Garbage:", () -> {
+            // Clocks race on, so that every retention passes, also from a time that a wrong clock left in the log.
+            clockError = clockError.plus(WORST_CLOCK_ERROR);
+            cluster.machines().forEach(machine -> machine.setClockError(clockError));
+            return garbage();
+        });
         oracle.auditEverything();
 
         cluster.servers().forEach(Machine::crash);
@@ -54,6 +54,14 @@ final class Ending {
         if (cluster.world().dice().chance(0.1)) {
             dropTable();
         }
+    }
+
+    /** By now that includes every file that compaction has replaced. */
+    private List<String> garbage() {
+        return Stream.concat(
+                        oracle.garbage().stream(),
+                        oracle.state().files().byId().values().stream().filter(DataFile::removed).map(file -> "file " + file.id()))
+                .toList();
     }
 
     private void awaitIndexes() {

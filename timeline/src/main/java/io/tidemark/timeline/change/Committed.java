@@ -54,6 +54,10 @@ public record Committed(
     @Override
     public void apply(Draft draft) {
         draft.ledger = draft.ledger.plus(claim, draft.instant);
+        if (firstImport) {
+            // Earlier deletes had no row to kill, and lookups take the tail's last write of a key for its latest.
+            draft.tail = draft.tail.settled(draft.tail.settledThrough(), draft.tail.settledFileIds(), draft.instant);
+        }
         boolean carriesKeys = draft.header.schema().keyed() && !firstImport;
         if (carriesKeys) {
             draft.tail = draft.tail.plus(new TailCommit(
