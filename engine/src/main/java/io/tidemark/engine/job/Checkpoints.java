@@ -8,8 +8,10 @@ import java.time.Duration;
 final class Checkpoints {
     /** A checkpoint's cost grows with the files, so its interval does too. */
     private static final int FILES_PER_SLOT = 100;
-    /** The log holds index values, so even a quiet one is trimmed. */
-    private static final Duration LONGEST_INTERVAL = Duration.ofHours(1);
+    /** The log holds index values, so even a quiet one is trimmed, and sooner if the table erases sooner. */
+    private static final long MOST_SECONDS_APART = 3600;
+
+    private static final long LEAST_SECONDS_APART = 5;
 
     private final Term term;
     private final Timeline timeline;
@@ -38,7 +40,7 @@ final class Checkpoints {
             if (previous > 1) {
                 timeline.log().trimThrough(previous);
             }
-        } else if (term.scheduler().since(lastNanos).compareTo(LONGEST_INTERVAL) > 0) {
+        } else if (term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0) {
             replaceLog();
         }
     }
@@ -48,6 +50,11 @@ final class Checkpoints {
         Head head = timeline.known();
         write(head);
         timeline.log().trimThrough(head.slot());
+    }
+
+    private static Duration longestInterval(Head head) {
+        return Duration.ofSeconds(
+                Math.clamp(head.state().header().retention().eraseSeconds(), LEAST_SECONDS_APART, MOST_SECONDS_APART));
     }
 
     private void write(Head head) {
