@@ -17,9 +17,12 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Indexes and their builds. */
 record IndexRoutes(Server server, Scheduler scheduler) {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexRoutes.class);
     private static final String RATE = "max_rows_per_second";
     private static final long NO_LIMIT = 0;
 
@@ -45,7 +48,9 @@ record IndexRoutes(Server server, Scheduler scheduler) {
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
                 request.integer(RATE, 1).orElse(NO_LIMIT));
-        server.execute(server.table(Paths.table(exchange)).name(), new CreateIndex(plan));
+        String table = server.table(Paths.table(exchange)).name();
+        long instant = server.execute(table, new CreateIndex(plan));
+        LOG.info("Index {} of table {} is planned at instant {}", plan.name(), table, instant);
         return view(exchange, plan.name());
     }
 
@@ -53,12 +58,14 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         TableState table = server.table(Paths.table(exchange));
         Index index = table.index(Paths.index(exchange));
         server.execute(table.name(), new DropIndex(index.id()));
+        LOG.info("Dropped index {} of table {}", index.name(), table.name());
         return Views.index(index);
     }
 
     private Object abort(Exchange exchange) {
         exchange.fields();
         server.execute(Paths.table(exchange), new AbortIndex(id(exchange)));
+        LOG.info("Was asked to abort index {} of table {}", Paths.index(exchange), Paths.table(exchange));
         return view(exchange, Paths.index(exchange));
     }
 

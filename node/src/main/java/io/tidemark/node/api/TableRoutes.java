@@ -22,9 +22,12 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tables, their columns and their upkeep. */
 record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
+    private static final Logger LOG = LoggerFactory.getLogger(TableRoutes.class);
     private static final long DEFAULT_EVENTS = 100;
 
     List<Route> routes() {
@@ -53,11 +56,14 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()));
-        return Views.table(server.createTable(new TableDefinition(request.text("name"), schema, retention)));
+        TableState table = server.createTable(new TableDefinition(request.text("name"), schema, retention));
+        LOG.info("Created table {} with id {}", table.name(), table.id());
+        return Views.table(table);
     }
 
     private Object drop(Exchange exchange) {
         server.execute(state(exchange).name(), new DropTable());
+        LOG.info("Dropped table {}", Paths.table(exchange));
         return Map.of();
     }
 

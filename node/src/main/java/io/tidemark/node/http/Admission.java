@@ -2,26 +2,27 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
-/** Bounds the requests in progress and the memory of their bodies. What does not fit gets a quick 503. */
+/** Bounds the requests in progress and their memory. What does not fit gets a quick 503. */
 final class Admission {
     /** Long enough to ride out a burst, and short enough that a client soon tries another server. */
-    private static final long WAIT_MILLIS = 250;
-
-    private static final int KIB = 1024;
+    static final Duration PATIENCE = Duration.ofMillis(500);
+    /** Below this a request's place in its lane is limit enough, so uploads never hold up a commit or a lookup. */
+    private static final long FREE_BYTES = 64 << 10;
 
     private final Map<Lane, Semaphore> places = new EnumMap<>(Lane.class);
-    private final int budgetKib;
-    private final Semaphore memoryKib;
+    private final MemoryBudget bodies;
+    private final MemoryBudget reads;
 
-    Admission(long memoryBudgetBytes) {
-        budgetKib = Math.toIntExact(memoryBudgetBytes / KIB);
-        memoryKib = new Semaphore(budgetKib);
+    /** Bodies and large reads each get this much, so that neither starves the other. */
+    Admission(long budgetBytes) {
+        bodies = new MemoryBudget(budgetBytes);
+        reads = new MemoryBudget(budgetBytes);
         for (Lane lane : Lane.values()) {
             places.put(lane, new Semaphore(lane.maxConcurrent()));
         }
@@ -44,37 +45,44 @@ final class Admission {
     final class Ticket implements AutoCloseable {
         private final Lane lane;
         private final Semaphore place;
-        private int heldKib;
+        private final MemoryBudget.Claim body = bodies.newClaim();
+        private final MemoryBudget.Claim read = reads.newClaim();
 
         private Ticket(Lane lane, Semaphore place) {
             this.lane = lane;
             this.place = place;
         }
 
-        /** Makes room for a body of at least this size. */
-        void allowBody(long bytes) {
+        void checkBodySize(long bytes) {
             if (bytes > lane.maxBodyBytes()) {
                 throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes()
                         + " bytes. Split it into several requests.");
             }
-            int neededKib = (int) Math.min(budgetKib, lane.memoryFor(bytes) / KIB) - heldKib;
-            if (neededKib <= 0) {
-                return;
+        }
+
+        /** Makes room for a body of at least this size. */
+        void allowBody(long bytes) {
+            checkBodySize(bytes);
+            long memory = lane.memoryFor(bytes);
+            if (memory > FREE_BYTES && !body.growTo(memory, PATIENCE)) {
+                throw overloaded("other requests' bodies hold its memory");
             }
-            try {
-                if (!memoryKib.tryAcquire(neededKib, WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
-                    throw overloaded("other requests hold its memory");
-                }
-                heldKib += neededKib;
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw ErrorCode.UNAVAILABLE.error("This node is stopping", e);
+        }
+
+        void allowRead(long memory, Duration patience) {
+            if (memory > FREE_BYTES && !read.growTo(memory, patience)) {
+                throw overloaded("other large reads hold its memory");
             }
+        }
+
+        void releaseMemory() {
+            body.release();
+            read.release();
         }
 
         @Override
         public void close() {
-            memoryKib.release(heldKib);
+            releaseMemory();
             place.release();
         }
     }

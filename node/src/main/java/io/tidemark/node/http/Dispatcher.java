@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.Timer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,14 +88,16 @@ final class Dispatcher extends Handler.Abstract {
             ReplyBody reply = new ReplyBody(response);
             response.getHeaders().add(BROWSER_RULES);
             try {
-                Exchange exchange = new Exchange(response, match.pathParameters(), body, reply);
+                Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply);
                 checkQuery(route, exchange);
                 route.action().handle(exchange);
             } catch (RuntimeException e) {
-                discard(body);
+                if (body.failure().isEmpty()) {
+                    body.discardRest();
+                }
                 throw body.failure().isPresent() ? body.failure().get() : e;
             }
-            discard(body);
+            body.discardRest();
             reply.complete();
         }
     }
@@ -107,13 +108,6 @@ final class Dispatcher extends Handler.Abstract {
                 throw ErrorCode.INVALID.error(
                         "Unknown query parameter '" + name + "'. The parameters here are " + route.query());
             }
-        }
-    }
-
-    /** Many clients read no reply until they have sent everything, and would see a reset in place of it. */
-    private static void discard(RequestBody body) throws IOException {
-        if (body.read() >= 0) {
-            body.transferTo(OutputStream.nullOutputStream());
         }
     }
 

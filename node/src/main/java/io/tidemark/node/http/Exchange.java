@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,18 +19,28 @@ import org.eclipse.jetty.server.Response;
 
 /** One request and its reply, as a route sees them. */
 public final class Exchange {
+    /** A reply that has begun can no longer be a 503, so it waits its turn. */
+    private static final Duration PATIENCE_ONCE_BEGUN = Duration.ofSeconds(60);
+
     private final Request request;
     private final Response response;
     private final Map<String, String> pathParameters;
     private final Map<String, String> query;
+    private final Admission.Ticket ticket;
     private final RequestBody body;
     private final ReplyBody reply;
 
-    Exchange(Response response, Map<String, String> pathParameters, RequestBody body, ReplyBody reply) {
+    Exchange(
+            Response response,
+            Map<String, String> pathParameters,
+            Admission.Ticket ticket,
+            RequestBody body,
+            ReplyBody reply) {
         this.request = response.getRequest();
         this.response = response;
         this.pathParameters = pathParameters;
         this.query = parseQuery(request);
+        this.ticket = ticket;
         this.body = body;
         this.reply = reply;
     }
@@ -98,6 +109,15 @@ public final class Exchange {
     /** The body as a JSON object with no fields but these. */
     public Fields fields(String... known) {
         return new Fields(Json.parse(bodyBytes()), List.of(known));
+    }
+
+    /** Claims the heap that a large read will take, until the request ends. Throws {@code unavailable} if there is none. */
+    public void reserveMemory(long bytes) {
+        ticket.allowRead(bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
+    }
+
+    public long bytesStreamed() {
+        return reply.totalBytes();
     }
 
     public void setStatus(int status) {

@@ -31,7 +31,7 @@ public final class HttpServer implements AutoCloseable {
     private final ServerConnector connector;
     private final Dispatcher dispatcher;
 
-    /** Starts to listen. The bodies of requests in progress may take {@code memoryBudgetBytes} of the heap. */
+    /** Starts to listen. Requests' bodies may take {@code memoryBudgetBytes} of the heap, and large reads as much again. */
     public HttpServer(InetSocketAddress address, Security security, long memoryBudgetBytes, MeterRegistry metrics) {
         if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()

@@ -16,7 +16,7 @@ public enum Lane {
     /** Requests that wait for a round of background work. */
     UPKEEP(64, 1L << 20, 8),
     /** Requests that read a whole table. */
-    SCAN(16, 1L << 20, 8);
+    SCAN(128, 1L << 20, 8);
 
     private final int maxConcurrent;
     private final long maxBodyBytes;

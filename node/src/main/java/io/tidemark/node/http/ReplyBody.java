@@ -21,6 +21,7 @@ final class ReplyBody extends OutputStream {
     private final Response response;
     private byte[] held = new byte[1024];
     private int heldBytes;
+    private long totalBytes;
 
     ReplyBody(Response response) {
         this.response = response;
@@ -33,6 +34,7 @@ final class ReplyBody extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
+        totalBytes += length;
         for (int done = 0; done < length; ) {
             if (heldBytes == CHUNK_BYTES) {
                 push();
@@ -45,6 +47,10 @@ final class ReplyBody extends OutputStream {
             heldBytes += count;
             done += count;
         }
+    }
+
+    long totalBytes() {
+        return totalBytes;
     }
 
     /** Sends what is held, with more to come. */

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,11 +90,24 @@ final class ClusterPlan {
                 : List.of("-XX:+UseZGC");
     }
 
-    /** Absolute, so that the command runs from any folder. */
+    /** Absolute, so that the command runs from any folder. A whole folder of jars is one entry. */
     private static String classPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().normalize().toString())
+        List<Path> entries = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+                .toList();
+        return entries.stream()
+                .map(entry -> isAmongWholeFolder(entry, entries) ? entry.resolveSibling("*") : entry)
+                .map(Path::toString)
+                .distinct()
                 .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private static boolean isAmongWholeFolder(Path entry, List<Path> entries) {
+        File[] siblings = entry.resolveSibling("").toFile().listFiles();
+        return Files.isRegularFile(entry)
+                && siblings != null
+                && siblings.length > 1
+                && Arrays.stream(siblings).map(File::toPath).allMatch(entries::contains);
     }
 
     private int freePort() {

@@ -74,6 +74,10 @@ class HttpServerTest {
                     throw ErrorCode.INVALID.error("Invalid first line");
                 }),
                 Route.json("POST", "/scan", Lane.SCAN, _ -> hold()),
+                Route.json("POST", "/large", Lane.LOOKUP, exchange -> {
+                    exchange.reserveMemory(10L * MEMORY_BUDGET);
+                    return hold();
+                }),
                 Route.json("POST", "/upload", Lane.UPLOAD, _ -> hold()),
                 HttpTransport.route(message -> message.length == 0 && hold() ? message : new byte[] {message[1]})));
     }
@@ -177,6 +181,17 @@ class HttpServerTest {
         release.complete(true);
         assertThat(first.join().statusCode()).isEqualTo(200);
         assertThat(post("/upload", large).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aLargeReadHoldsUpOnlyOtherLargeReads() throws Exception {
+        CompletableFuture<HttpResponse<String>> first = start("/large", "");
+        entered.acquire();
+        assertError(post("/large", ""), 503, "unavailable");
+        assertThat(post("/echo/a", " ".repeat(MIB / 2)).statusCode()).isEqualTo(200);
+        release.complete(true);
+        assertThat(first.join().statusCode()).isEqualTo(200);
+        assertThat(post("/large", "").statusCode()).isEqualTo(200);
     }
 
     @Test
