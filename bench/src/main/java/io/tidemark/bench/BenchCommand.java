@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             BuildCommand.class,
             LookupCommand.class,
             JobCommand.class,
+            OperationsCommand.class,
             MetadataCommand.class
         })
 public final class BenchCommand {}

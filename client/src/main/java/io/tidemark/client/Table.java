@@ -136,7 +136,13 @@ public final class Table {
 
     /** Runs one full round of compaction, and returns the instant after it. */
     public long compact() {
-        return servers.json(Call.post(path + "/compact", Json.object()).asLengthy())
+        return compact(false);
+    }
+
+    /** With {@code purge}, the round rewrites every file that has a dead row. */
+    public long compact(boolean purge) {
+        return servers.json(Call.post(path + "/compact", Json.object().put("purge", purge))
+                        .asLengthy())
                 .path("instant")
                 .asLong();
     }
@@ -147,9 +153,14 @@ public final class Table {
      * @param retention for this round; null for the table's own
      */
     public long clean(@Nullable Duration retention) {
+        return clean(retention, false);
+    }
+
+    /** With {@code purge}, the round rewrites every run that has an entry of an expired file. */
+    public long clean(@Nullable Duration retention, boolean purge) {
         ObjectNode body =
                 retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
-        return servers.json(Call.post(path + "/clean", body).asLengthy())
+        return servers.json(Call.post(path + "/clean", body.put("purge", purge)).asLengthy())
                 .path("oldest_instant")
                 .asLong();
     }

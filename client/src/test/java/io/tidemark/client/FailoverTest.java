@@ -3,7 +3,8 @@ package io.tidemark.client;
 import static io.tidemark.client.FakeServer.cut;
 import static io.tidemark.client.FakeServer.error;
 import static io.tidemark.client.FakeServer.reply;
-import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import io.tidemark.core.ErrorCode;

@@ -64,6 +64,10 @@ public final class Rig implements AutoCloseable {
         return console;
     }
 
+    public List<URI> servers() {
+        return servers;
+    }
+
     public TidemarkClient client() {
         return client;
     }

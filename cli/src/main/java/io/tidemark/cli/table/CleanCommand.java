@@ -23,9 +23,12 @@ public final class CleanCommand extends TableBoundCommand {
             description = "Keep only this much history. Default: the table's retention.")
     private @Nullable Duration retention;
 
+    @Option(names = "--purge", description = "Also rewrite every index run that has an entry of an expired file.")
+    private boolean purge;
+
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        long oldest = table.clean(retention);
+        long oldest = table.clean(retention, purge);
         report(
                 Map.of("oldest_instant", oldest),
                 "Cleaned " + table.name() + ". The oldest readable instant is " + oldest + ".");

@@ -1,6 +1,7 @@
 package io.tidemark.format.part;
 
-import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;

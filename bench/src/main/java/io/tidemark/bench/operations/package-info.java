@@ -1,0 +1,2 @@
+/** Times what users call, through Java, HTTP and the command line. */
+package io.tidemark.bench.operations;
