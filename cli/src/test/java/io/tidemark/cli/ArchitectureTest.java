@@ -1,0 +1,96 @@
+package io.tidemark.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** It lives here because this module sees all the others. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.tidemark");
+
+    private static final Pattern OUTSIDE_THE_SCHEDULER = Pattern.compile(
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime)\\(.*|java\\.lang\\.Thread\\.(sleep|start|of).*|java\\.time\\.\\w+\\.now\\(.*"
+                    + "|java\\.util\\.(Random|UUID\\.randomUUID|concurrent\\.(ThreadLocalRandom|Executors|Semaphore|CountDownLatch)).*"
+                    + "|.*\\.parallel(Stream)?\\(.*|java\\.util\\.concurrent\\.CompletableFuture\\.(join|get|supplyAsync|runAsync)\\(.*");
+
+    @ParameterizedTest
+    @CsvSource({
+        "core, core",
+        "store, core store",
+        "format, core store format",
+        "client, core store format client",
+        "timeline, core store format timeline",
+        "engine, core store format timeline engine",
+        "iceberg, core store format timeline engine iceberg",
+        "node, core store format timeline engine iceberg client node",
+        "bench, core store format client node bench",
+        "timeline.state, core store format timeline.state",
+        "timeline.change, core store format timeline.state timeline.change"
+    })
+    void eachPartUsesOnlyThoseBelowIt(String part, String allowed) {
+        Predicate<JavaClass> forbidden = used -> used.getName().startsWith("io.tidemark.")
+                && Stream.of(allowed.split(" "))
+                        .noneMatch(name -> used.getName().startsWith("io.tidemark." + name + "."));
+        noClasses()
+                .that()
+                .resideInAPackage("io.tidemark." + part + "..")
+                .should()
+                .dependOnClassesThat(describe("are outside " + allowed, forbidden))
+                .check(CLASSES);
+    }
+
+    @Test
+    void theEngineHasNoCycles() {
+        slices().matching("io.tidemark.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void theStateMachineIsPure() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.tidemark.timeline.state", "io.tidemark.timeline.change")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(".*\\.(Scheduler|ObjectStore)|java\\.util\\.concurrent\\..*|java\\.nio\\.file\\..*")
+                .check(CLASSES);
+    }
+
+    @Test
+    void workersDoNotFollowTheLog() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.tidemark.engine.worker", "io.tidemark.engine.task")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(".*\\.(Timeline|TableLog|Sequencer|TableState)")
+                .check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeGetsTimeRandomnessAndThreadsFromTheScheduler() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.tidemark.format..", "io.tidemark.timeline..", "io.tidemark.engine..")
+                .should()
+                .accessTargetWhere(describe(
+                        "bypasses the scheduler",
+                        (JavaAccess<?> access) -> OUTSIDE_THE_SCHEDULER
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .check(CLASSES);
+    }
+}
