@@ -84,7 +84,7 @@ public final class Node implements AutoCloseable {
         long requestMemory = Runtime.getRuntime().maxMemory() / HEAP_SHARE_OF_REQUESTS;
         HttpServer http = new HttpServer(options.address(), security, requestMemory, metrics.registry());
         stops.push(http::close);
-        url = options.url(http.port(), security.tls().isPresent());
+        url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         HttpTransport transport = new HttpTransport(security);
         stops.push(transport::close);

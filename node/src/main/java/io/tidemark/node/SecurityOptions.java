@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.node.http.Security;
+import io.tidemark.node.http.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,14 +36,11 @@ final class SecurityOptions {
     private @Nullable Path trustStore;
 
     Security load(Map<String, String> environment) {
-        if (trustStore != null && keyStore == null) {
-            throw ErrorCode.INVALID.error("Invalid options: --tls-truststore needs --tls-keystore");
-        }
         char[] password = environment.getOrDefault(PASSWORD_VARIABLE, "").toCharArray();
         return new Security(
                 token(environment),
-                Optional.ofNullable(keyStore)
-                        .map(keys -> Security.loadTls(keys, Optional.ofNullable(trustStore), password)));
+                Optional.ofNullable(keyStore).map(file -> Tls.serving(file, password)),
+                Optional.ofNullable(trustStore).map(file -> Tls.trusting(file, password)));
     }
 
     private Optional<String> token(Map<String, String> environment) {

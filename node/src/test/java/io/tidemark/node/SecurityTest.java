@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
+import io.tidemark.node.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -87,10 +88,10 @@ class SecurityTest {
         String[] tls = {"--tls-keystore", keys.toString(), "--tls-truststore", keys.toString()};
         String first = cluster.start("server", SECRETS, tls).url();
         String second = cluster.start("server", SECRETS, tls).url();
-        cluster.start("worker", SECRETS, tls);
+        cluster.start("worker", SECRETS, "--tls-truststore", keys.toString());
         assertThat(first).startsWith("https://");
 
-        SSLContext context = Security.loadTls(keys, Optional.of(keys), PASSWORD.toCharArray());
+        SSLContext context = Tls.trusting(keys, PASSWORD.toCharArray());
         HttpClient client = HttpClient.newBuilder().sslContext(context).build();
         Map<String, String> token = Map.of("Authorization", "Bearer " + TOKEN);
         Api table = new Api(client, first, token).createTable("t", "", "n int");
@@ -103,7 +104,8 @@ class SecurityTest {
         assertThat(table.get("").ok().get("sequencer").asText()).isEqualTo(sequencer);
 
         assertThatThrownBy(() -> new Api(first).get("/health")).hasCauseInstanceOf(javax.net.ssl.SSLException.class);
-        try (HttpTransport stranger = new HttpTransport(new Security(Optional.of("other"), Optional.of(context)))) {
+        try (HttpTransport stranger =
+                new HttpTransport(new Security(Optional.of("other"), Optional.empty(), Optional.of(context)))) {
             assertThatThrownBy(() -> stranger.call(first, new byte[1], Duration.ofMinutes(1)))
                     .hasMessageContaining("token is wrong");
         }

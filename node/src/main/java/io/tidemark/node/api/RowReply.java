@@ -39,8 +39,8 @@ final class RowReply {
         return format;
     }
 
-    /** With {@code prompt}, the rows of a slow answer go out as they come, not when a buffer is full. */
-    void send(Answer answer, boolean prompt, boolean explain) throws IOException {
+    /** The rows of a slow {@code lookup} go out as they come, not when a buffer is full. */
+    void send(Answer answer, boolean lookup, boolean explain) throws IOException {
         exchange.setHeader(INSTANT_HEADER, Long.toString(answer.instant()));
         RowOutput output =
                 RowOutput.open(format, exchange.stream(format.contentType()), answer.columns(), answer.instant(), csv);
@@ -48,11 +48,11 @@ final class RowReply {
         Object[] row = answer.hasNext() ? answer.next() : null;
         for (long rows = 1; row != null; rows++) {
             output.write(row);
-            if (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() > SMALL_ANSWER_BYTES) {
+            if (lookup && (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() > SMALL_ANSWER_BYTES)) {
                 exchange.reserveMemory(LARGE_ANSWER_MEMORY);
             }
             row = answer.hasNext() ? answer.next() : null;
-            if (prompt && row != null && System.nanoTime() - heldSince > HOLD_NANOS) {
+            if (lookup && row != null && System.nanoTime() - heldSince > HOLD_NANOS) {
                 output.flush();
                 exchange.push();
                 heldSince = System.nanoTime();

@@ -72,9 +72,9 @@ public final class HttpServer implements AutoCloseable {
                 UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
                 UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
         SslContextFactory.Server tls = null;
-        if (security.tls().isPresent()) {
+        if (security.serverTls().isPresent()) {
             tls = new SslContextFactory.Server();
-            tls.setSslContext(security.tls().get());
+            tls.setSslContext(security.serverTls().get());
         }
         ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
         connector.setHost(address.getAddress().getHostAddress());

@@ -33,7 +33,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
     public HttpTransport(Security security) {
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        security.tls().ifPresent(builder::sslContext);
+        security.clientTls().ifPresent(builder::sslContext);
         client = builder.build();
         token = security.token();
     }
