@@ -80,6 +80,10 @@ public record MainJob(
 
         List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
         trial.drain(BOTH);
+        rig.console()
+                .say(
+                        "Ingest has stopped, and a key of each of its %,d commits was looked up",
+                        trial.ledger().size());
         List<JsonNode> verified =
                 verify ? rig.scheduler().map(BOTH, BOTH.size(), kind -> verify(trial, kind)) : List.of();
         Judge.Verdict verdict = trial.verdict(verified.stream()

@@ -57,7 +57,7 @@ public final class Liveness {
     public void confirm(List<FileCheck> checks) {
         search.confirm(
                 checks.stream().flatMap(check -> check.pendingHits().stream()).toList());
-        checks.forEach(FileCheck::keepConfirmed);
+        checks.stream().filter(check -> !check.pendingHits().isEmpty()).forEach(FileCheck::keepConfirmed);
     }
 
     /** Each file's stored vector, united with what the tail supersedes. Reads the key columns of unsettled files. */
@@ -71,13 +71,22 @@ public final class Liveness {
 
     /** The rows of each file that the tail supersedes, whether or not they were dead already. */
     public List<DeletionVector> superseded(List<DataFile> files) {
-        List<DeletionVector> found = new ArrayList<>();
+        List<FileCheck> checks = new ArrayList<>();
+        int hits = 0;
         for (List<DataFile> group : groups(files)) {
-            List<FileCheck> checks = readers.scheduler().map(group, PARALLEL_FILES, this::checkAllRows);
-            confirm(checks);
-            checks.forEach(check -> found.add(check.superseded()));
+            List<FileCheck> ofGroup = readers.scheduler().map(group, PARALLEL_FILES, this::checkAllRows);
+            checks.addAll(ofGroup);
+            // Each confirmation reads from nearly every commit of the tail, so it waits for as many hits as fit.
+            hits += ofGroup.stream()
+                    .mapToInt(check -> check.pendingHits().size())
+                    .sum();
+            if (hits >= GROUP_ROWS) {
+                confirm(checks);
+                hits = 0;
+            }
         }
-        return found;
+        confirm(checks);
+        return checks.stream().map(FileCheck::superseded).toList();
     }
 
     /** Divides files, in order, into groups that are best checked together. */

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -24,6 +25,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Verifier {
     private static final int PARALLELISM = 8;
+    /** Checking a group against the tail reads from nearly every commit in it, so groups are large. */
+    private static final int FILES_PER_GROUP = 128;
+
     private static final long ENTRIES_PER_RANGE = 1 << 20;
     private static final int MAX_FILES_NAMED = 20;
 
@@ -58,7 +62,7 @@ final class Verifier {
         Liveness liveness =
                 view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
         scheduler.map(
-                Liveness.groups(files),
+                files.stream().gather(Gatherers.windowFixed(FILES_PER_GROUP)).toList(),
                 PARALLELISM,
                 group -> readData(
                         group, Arrays.binarySearch(ids, group.getFirst().id()), liveness));
