@@ -2,6 +2,7 @@
 
 All figures are from `ParquetBenchmark` on a 32-core AMD EPYC VM that other work kept fully busy. The versions ran side by
 side, twice, and each cell gives both medians for a second of CPU. Differences under about 30% are noise.
+The last two versions also copy keys in bulk (8a4db0a).
 
 | | 406e59d: parquet-java's column writers, 8 KB pages | c8ac3ec: own encoder, 8 KB pages | 98eebd5: page size by value length |
 | --- | --- | --- | --- |
