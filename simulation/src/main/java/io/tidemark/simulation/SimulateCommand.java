@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.simulation.mutation.MutationsCommand;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -11,7 +12,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "bin/simulate",
         description = "Runs a simulated cluster under faults, once for each seed.",
-        showDefaultValues = true)
+        showDefaultValues = true,
+        subcommands = MutationsCommand.class)
 public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--first", description = "The first seed.")
     private long first = 1;

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Tasks and records under one pin. The first failure of any of them ends the job, and so does the loss of the pin or of
@@ -95,7 +96,9 @@ final class Job implements AutoCloseable {
         while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {
             check();
         }
-        return future.isDone() ? term.scheduler().await(future) : throwFailure();
+        // A task that was withdrawn because the job had failed does not know why.
+        boolean succeeded = future.state() == Future.State.SUCCESS;
+        return succeeded || !failed.isDone() ? term.scheduler().await(future) : throwFailure();
     }
 
     <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {

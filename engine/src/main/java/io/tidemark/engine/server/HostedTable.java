@@ -1,11 +1,13 @@
 package io.tidemark.engine.server;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DiscardRun;
+import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.job.ReadPins;
 import io.tidemark.engine.read.TableReader;
@@ -120,7 +122,14 @@ final class HostedTable implements TableSource {
     }
 
     long executeHere(Command command) {
-        return command.run(succession.leadership().orElseThrow(Succession::notLeading));
+        Leadership leadership = succession.leadership().orElseThrow(Succession::notLeading);
+        try {
+            return command.run(leadership);
+        } catch (DamagedObjectException damage) {
+            // A fence ends this term's pins, so the object may just have been cleaned up by a successor.
+            leadership.term().confirmedState();
+            throw damage;
+        }
     }
 
     /** Deletes a dropped table's objects. Dropping is final, so any server may do this, and more than once. */

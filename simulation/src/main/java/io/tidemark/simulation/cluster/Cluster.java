@@ -55,9 +55,9 @@ public final class Cluster {
     }
 
     /** Starts the nodes, creates the table, and runs the world until the script ends. */
-    public void run(int serverCount, int workerCount, Consumer<Client> script) {
-        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, true)));
-        IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, false)));
+    public void run(int serverCount, int workerCount, int slots, Consumer<Client> script) {
+        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, 0)));
+        IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, slots)));
         Client director = client("director");
         world.runUntil(director.process().launch(() -> {
             director.ask("create", (server, host) -> server.createTable(table));
@@ -81,12 +81,12 @@ public final class Cluster {
         return oracle;
     }
 
-    public List<Machine> servers() {
-        return servers;
+    public boolean stores(String location) {
+        return objects.stat(location).isPresent();
     }
 
-    public List<Machine> workers() {
-        return workers;
+    public List<Machine> servers() {
+        return servers;
     }
 
     public List<Machine> machines() {

@@ -19,17 +19,18 @@ public final class Machine {
 
     private final Cluster cluster;
     private final String name;
-    private final boolean serves;
+    private final int workerSlots;
     private SimulatedProcess process;
     private Duration clockError = Duration.ZERO;
     private @Nullable Server server;
     private Runnable shutdown = () -> {};
     private long checkedInstant;
 
-    Machine(Cluster cluster, String name, boolean serves) {
+    /** With no slots it is a server. */
+    Machine(Cluster cluster, String name, int workerSlots) {
         this.cluster = cluster;
         this.name = name;
-        this.serves = serves;
+        this.workerSlots = workerSlots;
         this.process = cluster.newProcess(name);
         boot();
     }
@@ -80,7 +81,7 @@ public final class Machine {
     private void boot() {
         NodeContext node = cluster.contextOf(process);
         Runnable start;
-        if (serves) {
+        if (workerSlots == 0) {
             Server started = new Server(node, name, Cluster.IMPORTS);
             server = started;
             start = started::start;
@@ -88,7 +89,7 @@ public final class Machine {
             checkedInstant = 0;
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {
-            Worker worker = new Worker(node, name, cluster.world().dice().between(1, 3));
+            Worker worker = new Worker(node, name, workerSlots);
             start = worker::start;
             shutdown = worker::close;
         }

@@ -13,8 +13,8 @@ import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Heals every fault, and checks that the cluster then finishes its work by itself. */
 final class Ending {
@@ -60,7 +60,9 @@ final class Ending {
     private List<String> garbage() {
         return Stream.concat(
                         oracle.garbage().stream(),
-                        oracle.state().files().byId().values().stream().filter(DataFile::removed).map(file -> "file " + file.id()))
+                        oracle.state().files().byId().values().stream()
+                                .filter(DataFile::removed)
+                                .map(file -> "file " + file.id()))
                 .toList();
     }
 

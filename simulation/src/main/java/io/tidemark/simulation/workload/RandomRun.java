@@ -33,7 +33,7 @@ public final class RandomRun {
     }
 
     public void run() {
-        cluster.run(dice.among(1, 2, 2, 3, 3), dice.between(1, 3), this::direct);
+        cluster.run(dice.among(1, 2, 2, 3, 3), dice.between(1, 3), dice.between(1, 3), this::direct);
     }
 
     /** A few rows then make several pieces, segments, tiers, rounds and checkpoints. */

@@ -1,0 +1,190 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Each rule that exactness rests on, and how to take it out. Where two guards keep a rule, both go. */
+final class Mutations {
+    /** Lets rounds of settling and compaction overlap, which they never do in the product. */
+    private static final Edit OVERLAPPING_ROUNDS =
+            new Edit("Rounds", "term.awaitCondition(() -> running.compareAndSet(false, true));", "");
+
+    private static final List<Mutation> TIMELINE = List.of(
+            new Mutation(
+                    "batch-state",
+                    "A request is decided against the earlier records of its batch",
+                    "Decide against the last durable state",
+                    new Edit("Sequencer", "StateMachine.decide(state,", "StateMachine.decide(head.state(),")),
+            new Mutation(
+                    "old-part",
+                    "A retry too old to judge gets `expired`, never a second commit",
+                    "Don't check a part's age",
+                    new Edit("Ledger", "if (upload.basis() < voidBefore)", "if (false)")),
+            new Mutation(
+                    "old-file",
+                    "A retry too old to judge gets `expired`, never `refused`",
+                    "Don't check when a file was first taken in",
+                    new Edit("Ledger", "takenIn.find(file, 0).orElse(Long.MAX_VALUE) < voidBefore", "false")),
+            new Mutation(
+                    "writer-boundary",
+                    "The sequencer checks the boundary after each put",
+                    "Reply without that check",
+                    new Edit("Sequencer", "Optional.of(log.trusts(slot))", "Optional.of(true)")),
+            new Mutation(
+                    "follower-boundary",
+                    "Followers check the boundary before they trust a slot or its absence",
+                    "Follow without that check",
+                    new Edit("Timeline", "!log.trusts(reached.slot() + 1)", "false")),
+            new Mutation(
+                    "single-boundary",
+                    "Boundaries are immutable, and the highest counts",
+                    "Keep one boundary and overwrite it",
+                    new Edit(
+                            "TableLog",
+                            "store.putIfAbsent(boundaryName(raised.generation()),",
+                            "store.put(boundaryName(1),"),
+                    new Edit("TableLog", "boundaryName(known.generation() + 1)", "boundaryName(1)")));
+
+    private static final List<Mutation> TABLES = List.of(
+            new Mutation(
+                    "last-wins",
+                    "Within a commit the last row of a key wins",
+                    "Count a file as settled through its own commit",
+                    new Edit("Committed", "carriesKeys ? draft.instant - 1 : draft.instant", "draft.instant")),
+            new Mutation(
+                    "part-order",
+                    "That is by part order, and then by position",
+                    "Take every file for the first part",
+                    new Edit("FileCheck", "file.addedAt(), file.part(),", "file.addedAt(), 0,")),
+            new Mutation(
+                    "vector-union",
+                    "Vectors only grow, by union",
+                    "Replace a vector with the round's new deaths",
+                    new Edit(
+                            "Settler",
+                            "new VectorRef(pack.add(united), united.size())",
+                            "new VectorRef(pack.add(superseded.get(id)), superseded.get(id).size())")),
+            new Mutation(
+                    "settle-snapshot",
+                    "A settling round advances only the files in its snapshot",
+                    "Advance every file, and let rounds overlap",
+                    new Edit("Tail", "file.id() < settledFileIds &&", ""),
+                    OVERLAPPING_ROUNDS),
+            new Mutation(
+                    "settle-removed",
+                    "That snapshot includes removed but retained files",
+                    "Settle only the latest files",
+                    new Edit("Settling", "snapshot.retainedFiles()", "snapshot.filesAt(snapshot.instant())")),
+            new Mutation(
+                    "settle-debt",
+                    "Settling reads the key columns of files that are an index's debt",
+                    "Leave those files out",
+                    new Edit(
+                            "Settling",
+                            "snapshot.retainedFiles()",
+                            "snapshot.retainedFiles().filter(f -> snapshot.indexes().values().stream()"
+                                    + ".noneMatch(i -> i.ready() && i.coverage().debt().contains(f.id())))")),
+            new Mutation(
+                    "compaction-settled",
+                    "Compaction's output is settled only as far as its inputs were",
+                    "Count it as settled through its commit",
+                    new Edit(
+                            "Compacted",
+                            "DataFile.NOT_REMOVED, settledThrough,",
+                            "DataFile.NOT_REMOVED, draft.instant,")),
+            new Mutation(
+                    "compaction-inputs",
+                    "Compaction commits only if its inputs are still in the table",
+                    "Don't check, and let rounds overlap",
+                    new Edit("Compacted", "input != null && !input.removed()", "input != null"),
+                    OVERLAPPING_ROUNDS));
+
+    private static final List<Mutation> INDEXES = List.of(
+            new Mutation(
+                    "duplicates",
+                    "A file that is indexed twice gives each row once",
+                    "Neither mask the second run nor deduplicate by address",
+                    new Edit("FilesCovered", "run.retaining(coverage.debt()::contains)", "run"),
+                    new Edit(
+                            "FilesCovered",
+                            ".anyMatch(state.index(index).coverage().debt()::contains)",
+                            ".anyMatch(id -> state.index(index).maintained())"),
+                    new Edit("AddressWindow", "inTable && address != previous", "inTable")),
+            new Mutation(
+                    "merge-retained",
+                    "A merge drops entries only of files that no retained instant needs",
+                    "Drop those of every removed file",
+                    new Edit(
+                            "RunUpkeep",
+                            ".retaining(job.snapshot()::retains)",
+                            ".retaining(id -> job.snapshot().retains(id) && !job.snapshot().file(id).removed())")),
+            new Mutation(
+                    "dead-debt",
+                    "The record that kills a file removes its debt",
+                    "Leave the debt",
+                    new Edit("Cleaned", "coverage.minusDebt(expiredFiles)", "coverage")),
+            new Mutation(
+                    "hash-lookup",
+                    "A hash hit is confirmed before its row is returned",
+                    "Return every candidate",
+                    new Edit("RowFetcher", "if (hashed == null ||", "if (true ||")),
+            new Mutation(
+                    "hash-delete",
+                    "A hash hit is confirmed before its row is deleted",
+                    "Let any write with the same hash supersede a row",
+                    new Edit("TailSearch", "Arrays.equals(real.get(i), ofOnePart.get(i).key)", "true")),
+            new Mutation(
+                    "backfill-retained",
+                    "The backfill indexes files that only older instants need",
+                    "Sort only the latest files",
+                    new Edit(
+                            "SegmentBackfill",
+                            "retainedFiles(gap.fromId(), gap.toId())",
+                            "retainedFiles(gap.fromId(), gap.toId()).filter(f -> !f.removed())")),
+            new Mutation(
+                    "final-check",
+                    "An index becomes ready only with zero debt",
+                    "Ignore the debt",
+                    new Edit("IndexReadied", "building.coverage().debt().isEmpty()", "true")),
+            new Mutation(
+                    "read-debt",
+                    "Lookups read a straggler's files directly until they are covered",
+                    "Use only the runs",
+                    new Edit(
+                            "CandidateFinder",
+                            "index.coverage().debt().stream()",
+                            "index.coverage().debt().stream().limit(0)")));
+
+    private static final List<Mutation> CLEANUP = List.of(
+            new Mutation(
+                    "pinned-inputs",
+                    "A pin holds what its job reads",
+                    "Delete without waiting for earlier jobs",
+                    new Edit("Cleanup", "term.state().pins().headMap(state.instant(), true).isEmpty()", "true")),
+            new Mutation(
+                    "pinned-outputs",
+                    "A pin holds what its job writes",
+                    "Treat uncommitted work as garbage",
+                    new Edit("Garbage", "&& !state.pinned(pin.getAsLong())", "")),
+            new Mutation(
+                    "ended-pin",
+                    "Work whose pin has ended cannot commit",
+                    "Don't check the pin, and don't withdraw a failed job's tasks",
+                    new Edit("Compacted", "settledThrough >= Checks.pin(state, pin).settledThrough()", "true"),
+                    new Edit("VectorsGrown", "Checks.pin(state, pin);", ""),
+                    new Edit("FilesCovered", "Checks.pin(state, pin);", ""),
+                    new Edit("Job", "left.forEach(task -> task.cancel(false));", "")),
+            new Mutation(
+                    "void-first",
+                    "An upload is deleted only after a record has made its commit impossible",
+                    "Delete uploads that are older than the horizon",
+                    new Edit(
+                            "Garbage",
+                            "!state.ledger().canStillCommit(upload)",
+                            "!state.ledger().canStillCommit(upload) || upload.basis() < state.horizon()")));
+
+    static final List<Mutation> ALL =
+            Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP).flatMap(List::stream).toList();
+
+    private Mutations() {}
+}

@@ -1,0 +1,101 @@
+package io.tidemark.simulation.mutation;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs seeds against each mutation until one fails, and prints a Markdown table. */
+@Command(
+        name = "mutations",
+        description = "Takes each rule out of the product and looks for a seed that notices.",
+        showDefaultValues = true)
+public final class MutationsCommand implements Callable<Integer> {
+    private static final int THREADS_PER_MUTATION = 4;
+    private static final int MOST_SYMPTOM_CHARACTERS = 110;
+    private static final Pattern FAILURE = Pattern.compile("Seed ([0-9]+) failed: (.*)");
+
+    private record Finding(Mutation mutation, boolean caught, String seed, String symptom) {}
+
+    @Parameters(description = "Only the mutations with these names.")
+    private List<String> names = List.of();
+
+    @Option(names = "--seeds", description = "Give a mutation up after this many seeds.")
+    private long seeds = 20_000;
+
+    @Option(names = "--threads", description = "How many seeds to run at once, in all.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    @Override
+    public Integer call() {
+        List<String> known = Mutations.ALL.stream().map(Mutation::name).toList();
+        if (!known.containsAll(names)) {
+            System.err.println("Invalid mutations " + names + ": choose from " + known);
+            return 2;
+        }
+        System.out.println("| Name | Rule | Mutation | First seed that fails | How |\n| --- | --- | --- | --- | --- |");
+        boolean allCaught = true;
+        try (ExecutorService pool = Executors.newFixedThreadPool(Math.max(1, threads / THREADS_PER_MUTATION))) {
+            for (CompletableFuture<Finding> trial : Mutations.ALL.stream()
+                    .filter(mutation -> names.isEmpty() || names.contains(mutation.name()))
+                    .map(mutation -> CompletableFuture.supplyAsync(() -> tryOut(mutation), pool))
+                    .toList()) {
+                Finding found = trial.join();
+                Mutation mutation = found.mutation();
+                System.out.println("| "
+                        + String.join(
+                                " | ",
+                                mutation.name(),
+                                mutation.rule(),
+                                mutation.change(),
+                                found.seed(),
+                                found.symptom())
+                        + " |");
+                allCaught &= found.caught();
+            }
+        }
+        return allCaught ? 0 : 1;
+    }
+
+    private Finding tryOut(Mutation mutation) {
+        Path checkout = Path.of(System.getProperty("tidemark.home", "."));
+        // A folder for each set of edits, so that no class of an earlier patch is left in it.
+        Path patch = checkout.resolve("simulation/target/mutations")
+                .resolve(mutation.name() + "-"
+                        + Integer.toHexString(mutation.edits().hashCode()));
+        try {
+            PatchedBuild.compile(checkout, mutation.edits(), patch);
+            String output = ChildSimulation.run(
+                    List.of(patch), "--seeds", seeds, "--threads", Math.clamp(threads, 1, THREADS_PER_MUTATION));
+            Matcher failure = FAILURE.matcher(output);
+            if (!failure.find()) {
+                return new Finding(
+                        mutation, false, "NONE", output.lines().findFirst().orElse(""));
+            }
+            String seed = failure.group(1);
+            if (!ChildSimulation.run(List.of(), "--first", seed, "--seeds", 1).contains(" 0 failed")) {
+                return new Finding(mutation, false, seed, "IT FAILS WITHOUT THE MUTATION TOO");
+            }
+            String symptom =
+                    failure.group(2).replaceAll("\\S*/|io\\.tidemark\\.\\w+\\.|(?<=[0-9a-f]{4})[0-9a-f]{28}", "");
+            return new Finding(
+                    mutation, true, seed, symptom.substring(0, Math.min(symptom.length(), MOST_SYMPTOM_CHARACTERS)));
+        } catch (IOException | IllegalArgumentException e) {
+            return new Finding(mutation, false, "NOT RUN", String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /** The rarest path is reached by about one seed in a hundred, so fewer seeds might miss it. */
+    private static final int SEEDS_TO_REACH_EVERY_PATH = 1000;
+
+    @Test
+    void seedsKeepEveryInvariantAndReachEveryRarePath() {
+        int seeds = System.getenv("CI") != null ? 3000 : Math.min(3000, 100 * CORES);
+        Campaign campaign = Campaign.run(1, seeds, CORES, 1, null);
+
+        assertThat(campaign.failures().stream().map(SeedResult::complaint)).isEmpty();
+        assertThat(campaign.seeds()).isEqualTo(seeds);
+        if (seeds >= SEEDS_TO_REACH_EVERY_PATH) {
+            assertThat(campaign.seedsByPath())
+                    .allSatisfy((path, count) ->
+                            assertThat(count).as("seeds that reached %s", path).isPositive());
+        }
+    }
+}
