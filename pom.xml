@@ -26,6 +26,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>interop</module>
   </modules>
 
   <properties>

@@ -4,6 +4,7 @@ import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.iceberg.ExportCommand;
 import io.tidemark.cli.index.IndexCommand;
 import io.tidemark.cli.read.LookupCommand;
 import io.tidemark.cli.read.ScanCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             TableCommand.class,
             ImportCommand.class,
+            ExportCommand.class,
             WriteCommand.class,
             DeleteCommand.class,
             ScanCommand.class,

@@ -6,9 +6,12 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.ServedProperties;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -30,6 +33,18 @@ public final class NewTableOptions {
 
     public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns) {
         return client.createTable(name, columns, key, retention);
+    }
+
+    /** As the properties of an Iceberg table. */
+    public Map<String, String> asProperties() {
+        Map<String, String> properties = new HashMap<>();
+        if (!key.isEmpty()) {
+            properties.put(ServedProperties.KEY, String.join(",", key));
+        }
+        if (retention != null) {
+            properties.put(ServedProperties.RETAIN_SECONDS, String.valueOf(retention.toSeconds()));
+        }
+        return properties;
     }
 
     /** Refuses options that an existing table would silently ignore. */

@@ -10,6 +10,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,10 +20,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Take Parquet files into a table in place, with no copy.",
+            "Take Parquet files or an Iceberg table in place, with no copy.",
             "A table that does not exist is created with the files' columns. The files must lie in a place that the cluster was started with --allow for."
         },
-        footer = {"  tidemark import parcels ./parcels --key id", "  tidemark import parcels s3://lake/parcels/"})
+        footer = {
+            "  tidemark import parcels ./parcels --key id",
+            "  tidemark import parcels s3://lake/parcels/",
+            "  tidemark import parcels s3://lake/db/parcels/metadata/00042-5f3c.metadata.json"
+        })
 public final class ImportCommand extends CommittingCommand {
     private static final Pattern PARTITION_FOLDER = Pattern.compile("/[^/=]+=[^/]*/");
 
@@ -30,7 +35,8 @@ public final class ImportCommand extends CommittingCommand {
             index = "1..*",
             arity = "1..*",
             paramLabel = "PLACE",
-            description = "A file or a folder, as a path or a file: or s3: URI.")
+            description =
+                    "A file, a folder (column=value folders give columns) or an Iceberg metadata file, as a path or a file: or s3: URI.")
     private List<String> places;
 
     @Option(
@@ -44,17 +50,18 @@ public final class ImportCommand extends CommittingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         List<String> uris = places.stream()
-                .flatMap(place -> filesAt(client, place).stream())
+                .flatMap(place -> client.filesAt(uriOf(place)).stream())
                 .distinct()
                 .toList();
         boolean create = !client.tableNames().contains(table.name());
-        if (create) {
-            options.create(client, table.name(), client.columnsOf(uris.getFirst()));
+        long instant;
+        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
+            instant = importWhole(client, table, "iceberg");
+        } else if (uris.stream().anyMatch(PARTITION_FOLDER.asPredicate())) {
+            instant = importWhole(client, table, "parquet");
         } else {
-            options.checkMatches(table.info());
+            instant = importFiles(client, table, uris, create);
         }
-        long instant =
-                commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));
         TableInfo info = table.info();
         report(
                 Json.object()
@@ -67,13 +74,31 @@ public final class ImportCommand extends CommittingCommand {
                         + Words.count(info.files(), "file") + ".");
     }
 
-    private List<String> filesAt(TidemarkClient client, String place) {
-        List<String> files = client.filesAt(uriOf(place));
-        if (files.stream().anyMatch(PARTITION_FOLDER.asPredicate())) {
+    /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
+    private long importWhole(TidemarkClient client, Table table, String format) {
+        if (places.size() > 1 || upsert) {
             throw ErrorCode.INVALID.error(
-                    "Cannot import " + place + ": its folders hold partition values, which its files may lack");
+                    "Cannot import an Iceberg table or a partitioned folder with other places or --upsert. Give it alone, for a new table.");
         }
-        return files;
+        Map<String, Object> request = Map.of(
+                "table",
+                table.name(),
+                "source",
+                uriOf(places.getFirst()),
+                "format",
+                format,
+                "properties",
+                options.asProperties());
+        return client.post("/iceberg/imports", request).path("instant").asLong();
+    }
+
+    private long importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {
+        if (create) {
+            options.create(client, table.name(), client.columnsOf(uris.getFirst()));
+        } else {
+            options.checkMatches(table.info());
+        }
+        return commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));
     }
 
     private String uriOf(String place) {

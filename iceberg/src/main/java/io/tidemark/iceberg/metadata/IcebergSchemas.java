@@ -71,7 +71,7 @@ public final class IcebergSchemas {
         };
     }
 
-    static Object toInternal(Object value) {
+    public static Object toInternal(Object value) {
         return switch (value) {
             case LocalDate date -> Math.toIntExact(date.toEpochDay());
             case LocalDateTime time -> Micros.of(time);

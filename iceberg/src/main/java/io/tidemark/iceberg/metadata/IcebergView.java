@@ -75,6 +75,11 @@ public final class IcebergView {
         return List.copyOf(specsByColumns.values());
     }
 
+    /** Whether some file keeps the column in its path. */
+    public boolean inPaths(Column column) {
+        return specsByColumns.keySet().stream().anyMatch(ids -> ids.contains(column.id()));
+    }
+
     public PartitionSpec spec(int id) {
         return specs().get(id);
     }

@@ -26,6 +26,11 @@ public final class Json {
         }
     }
 
+    /** As a JSON string, with its quotes. */
+    public static String text(String value) {
+        return JsonNodeFactory.instance.textNode(value).toString();
+    }
+
     public static byte[] bytes(JsonNode json) {
         return json.toString().getBytes(StandardCharsets.UTF_8);
     }

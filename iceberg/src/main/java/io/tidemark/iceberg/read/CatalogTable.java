@@ -34,7 +34,7 @@ public record CatalogTable(
     }
 
     public Optional<Snapshot> current() {
-        return Optional.ofNullable(snapshots.lastEntry()).map(Map.Entry::getValue);
+        return snapshots.descendingMap().values().stream().findFirst();
     }
 
     /** Finds a snapshot by its id, or the one that stands for an instant. Empty before the first. */

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
+import org.apache.iceberg.expressions.BoundTerm;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.types.Types.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +48,25 @@ sealed interface ColumnFilter {
 
     private static Expression bind(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
         try {
-            return unbound.bind(view.icebergSchema().asStruct(), caseSensitive);
+            BoundTerm<?> term = unbound.term().bind(view.icebergSchema().asStruct(), caseSensitive);
+            boolean zoned = term.type().equals(TimestampType.withZone())
+                    && term instanceof BoundReference
+                    && unbound.literals() != null;
+            return (zoned ? inUtc(unbound) : unbound).bind(view.icebergSchema().asStruct(), caseSensitive);
         } catch (RuntimeException e) {
             // Such as a filter on _file. The client applies the whole filter itself, or reports its fault.
             return unbound;
         }
+    }
+
+    /** PyIceberg sends a point in time as UTC with no offset. */
+    private static UnboundPredicate<?> inUtc(UnboundPredicate<?> unbound) {
+        List<Object> values = unbound.literals().stream()
+                .<Object>map(literal -> literal.value() instanceof CharSequence text
+                        ? text.toString().replaceFirst("T[0-9:.]+$", "$0+00:00")
+                        : literal.value())
+                .toList();
+        return Expressions.predicate(unbound.op(), Expressions.ref(unbound.ref().name()), values);
     }
 
     /** Clients disagree on how to write bytes in JSON, and a decimal that came as a double may have lost digits. */

@@ -1,17 +1,21 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.read.Condition;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,7 +24,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 
-/** Finds the files that can hold a filter's rows, through the ready indexes. */
+/** Finds the files that can hold a filter's rows, through the ready indexes and the values in paths. */
 final class FileSelector {
     private final CatalogTable table;
     private final long at;
@@ -52,7 +56,10 @@ final class FileSelector {
                 .toList();
         Stream<Supplier<Optional<Set<Long>>>> alternatives =
                 terms.stream().filter(Or.class::isInstance).map(term -> () -> select(term));
-        return intersect(Stream.concat(lookups(conditions), alternatives).toList());
+        Stream<Supplier<Optional<Set<Long>>>> paths = Stream.of(() -> byPath(conditions));
+        return intersect(Stream.of(paths, lookups(conditions), alternatives)
+                .flatMap(Function.identity())
+                .toList());
     }
 
     /** The most selective index first: equalities before ranges, and more columns before fewer. */
@@ -73,20 +80,52 @@ final class FileSelector {
     }
 
     private Optional<Set<Long>> lookUp(Index index, IndexProbe probe) {
-        return Optional.of(
-                table
-                        .reader()
-                        .filesWithMatches(index.name(), columns -> conditionFor(index, columns, probe), at)
-                        .stream()
-                        .map(DataFile::id)
-                        .collect(Collectors.toCollection(TreeSet::new)));
+        try {
+            return Optional.of(
+                    table
+                            .reader()
+                            .filesWithMatches(index.name(), columns -> conditionFor(index, columns, probe), at)
+                            .stream()
+                            .map(DataFile::id)
+                            .collect(Collectors.toCollection(TreeSet::new)));
+        } catch (TidemarkException e) {
+            // The index was dropped meanwhile. The plan is right without it.
+            if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private static Condition conditionFor(Index index, List<Column> columns, IndexProbe probe) {
         if (!columns.equals(index.spec().columns())) {
-            throw ErrorCode.UNAVAILABLE.error("Index '" + index.name() + "' was replaced during the plan. Try again.");
+            throw ErrorCode.NOT_FOUND.error("Index '" + index.name() + "' has been replaced");
         }
         return probe.condition();
+    }
+
+    /** Leaves out the files whose path holds a value that the filter rules out. */
+    private Optional<Set<Long>> byPath(List<ColumnFilter> conditions) {
+        List<ColumnFilter> onPaths = conditions.stream()
+                .filter(condition -> table.iceberg().inPaths(condition.column()))
+                .toList();
+        if (onPaths.isEmpty()) {
+            return Optional.empty();
+        }
+        Map<Map<Integer, String>, Boolean> verdicts = new HashMap<>();
+        return Optional.of(table.state()
+                .filesAt(at)
+                .filter(file -> verdicts.computeIfAbsent(
+                        file.source().binding().constants(),
+                        constants -> onPaths.stream().allMatch(condition -> admits(condition, constants))))
+                .map(DataFile::id)
+                .collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    private static boolean admits(ColumnFilter condition, Map<Integer, String> constants) {
+        String text = constants.get(condition.column().id());
+        return text == null
+                || IndexProbe.matches(condition, Values.parse(condition.column().type(), text));
     }
 
     private static Optional<Set<Long>> intersect(List<Supplier<Optional<Set<Long>>>> selections) {

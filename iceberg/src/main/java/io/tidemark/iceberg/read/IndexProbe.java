@@ -55,6 +55,16 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
         return Optional.of(new IndexProbe(new Condition.In(leads), answered));
     }
 
+    /** Whether an index on the condition's column would find the value. */
+    static boolean matches(ColumnFilter condition, Object value) {
+        IndexSpec index = new IndexSpec(0, Layout.SORTED, List.of(condition.column()));
+        KeyEncoder encoder = new KeyEncoder(index.columns());
+        byte[] key = encoder.encode(new Object[] {value});
+        return condition instanceof ColumnFilter.OneOf oneOf
+                ? oneOf.values().stream().anyMatch(one -> Arrays.equals(key, encoder.encode(new Object[] {one})))
+                : rangeOf(encoder, index, new Object[0], condition).contains(key, 0, key.length);
+    }
+
     private static List<KeyRange> within(
             KeyEncoder encoder, IndexSpec index, List<Object[]> leads, List<ColumnFilter> bounds) {
         List<KeyRange> ranges = new ArrayList<>();

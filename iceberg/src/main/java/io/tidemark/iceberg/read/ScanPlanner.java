@@ -11,7 +11,6 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import java.util.List;
 import java.util.stream.Gatherers;
-import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
@@ -22,8 +21,10 @@ public final class ScanPlanner {
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
 
     private final NodeContext context;
+    private final Dialect dialect;
 
-    public ScanPlanner(NodeContext context) {
+    public ScanPlanner(NodeContext context, Dialect dialect) {
+        this.dialect = dialect;
         this.context = context;
     }
 
@@ -49,6 +50,8 @@ public final class ScanPlanner {
                             .filesAt(snapshot.instant())
                             .map(DataFile::id)
                             .toList());
+            dialect.checkReadable(
+                    table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
             List<List<Long>> pages = files.stream()
                     .gather(Gatherers.windowFixed(SnapshotFiles.BATCH_FILES))
                     .toList();
@@ -85,13 +88,13 @@ public final class ScanPlanner {
         for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = tasks.addObject();
-            task.set("data-file", Json.parse(ContentFileParser.toJson(file.data(), spec)));
+            task.set("data-file", dialect.toJson(file.data(), spec));
             // Java applies only what it is sent back. It goes as it came, since clients spell values differently.
             task.set("residual-filter", filter);
             if (file.deletes() != null) {
                 ArrayNode deletes = page.withArray("delete-files");
                 task.putArray("delete-file-references").add(deletes.size());
-                deletes.add(Json.parse(ContentFileParser.toJson(file.deletes(), spec)));
+                deletes.add(dialect.toJson(file.deletes(), spec));
             }
         }
         return page;

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.rest;
 
+import io.tidemark.iceberg.read.Dialect;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -17,10 +18,17 @@ enum ClientKind {
     /** The catalog option {@code warehouse} with this value becomes the prefix of the client's paths. */
     static final String MANIFESTS_WAREHOUSE = "manifests";
 
+    private static final String VERSION_HEADER = "x-client-version";
     private static final Pattern VERSION = Pattern.compile("(Apache Iceberg|PyIceberg) ([0-9]{1,4})\\.([0-9]{1,4})");
 
+    static Dialect dialectOf(Map<String, String> headers) {
+        return headers.getOrDefault(VERSION_HEADER, "").startsWith("PyIceberg 0.11.")
+                ? Dialect.PYICEBERG_0_11
+                : Dialect.STANDARD;
+    }
+
     static ClientKind of(Map<String, String> headers) {
-        Matcher version = VERSION.matcher(headers.getOrDefault("x-client-version", ""));
+        Matcher version = VERSION.matcher(headers.getOrDefault(VERSION_HEADER, ""));
         if (!version.lookingAt()) {
             return UNKNOWN;
         }

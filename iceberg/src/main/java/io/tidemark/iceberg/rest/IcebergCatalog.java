@@ -10,6 +10,7 @@ import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.server.Server;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
+import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.ScanPlanner;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.transfer.ImportRequest;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The Iceberg REST catalog protocol, for any HTTP server to mount. Every table is in the namespace {@code default}. */
@@ -35,7 +37,7 @@ public final class IcebergCatalog {
     private static final Pattern PATH = Pattern.compile("/v1(?<prefix>/" + ClientKind.MANIFESTS_WAREHOUSE
             + ")?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
 
-    private record Call(String table, Map<String, String> query, ClientKind client, byte[] body) {
+    private record Call(String table, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body) {
         JsonNode json() {
             return Json.parse(new String(body, StandardCharsets.UTF_8));
         }
@@ -43,7 +45,7 @@ public final class IcebergCatalog {
 
     private final Server server;
     private final TableLoader loader;
-    private final ScanPlanner planner;
+    private final NodeContext context;
     private final TableCommitter committer;
     private final Importer importer;
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
@@ -51,7 +53,7 @@ public final class IcebergCatalog {
     public IcebergCatalog(NodeContext context, Server server, ImportPolicy policy) {
         this.server = server;
         loader = new TableLoader(context);
-        planner = new ScanPlanner(context);
+        this.context = context;
         committer = new TableCommitter(context, server, policy);
         importer = new Importer(context, server, policy);
         routes.put(Endpoint.V1_LIST_NAMESPACES, this::listNamespaces);
@@ -67,10 +69,12 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(
                 Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
-                call -> Reply.of(planner.plan(CatalogTable.open(server, call.table), call.json())));
+                call -> Reply.of(new ScanPlanner(context, call.dialect)
+                        .plan(CatalogTable.open(server, call.table), call.json())));
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
-                call -> Reply.of(planner.fetch(CatalogTable.open(server, call.table), call.json())));
+                call -> Reply.of(new ScanPlanner(context, call.dialect)
+                        .fetch(CatalogTable.open(server, call.table), call.json())));
     }
 
     /**
@@ -80,11 +84,12 @@ public final class IcebergCatalog {
     public Reply handle(
             String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body) {
         try {
-            Call call = new Call("", query, ClientKind.of(headers), body);
+            Call call = new Call("", query, ClientKind.of(headers), ClientKind.dialectOf(headers), body);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""));
                 case "POST /imports" ->
-                    Reply.of(Json.object().put("instant", importer.run(ImportRequest.of(call.json()))));
+                    Reply.ofOwnRoute(() -> Json.object().put("instant", importer.run(ImportRequest.of(call.json()))));
+                case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call.json()));
                 default -> route(method, path, call);
             };
         } catch (TidemarkException e) {
@@ -109,9 +114,31 @@ public final class IcebergCatalog {
                 + (table == null ? "" : "/tables/{table}") + Objects.requireNonNullElse(parts.group("rest"), "");
         Function<Call, Reply> route = routes.get(Json.read("method", () -> Endpoint.create(method, template)));
         ClientKind client = parts.group("prefix") == null ? call.client : ClientKind.MANIFESTS;
-        return route == null
-                ? unsupported(method, path)
-                : route.apply(new Call(table == null ? "" : decode(table), call.query, client, call.body));
+        if (route == null) {
+            return unsupported(method, path);
+        }
+        return inIcebergTerms(
+                route, new Call(table == null ? "" : decode(table), call.query, client, call.dialect, call.body));
+    }
+
+    /** Clients know these two errors by their text. */
+    private static Reply inIcebergTerms(Function<Call, Reply> route, Call call) {
+        try {
+            return route.apply(call);
+        } catch (TidemarkException e) {
+            throw switch (e.code()) {
+                case NOT_FOUND -> e.code().error("Table does not exist: " + NAMESPACE + "." + call.table, e);
+                case EXISTS ->
+                    call.json().has("name")
+                            ? e.code()
+                                    .error(
+                                            "Table already exists: " + NAMESPACE + "."
+                                                    + call.json().get("name").asText(),
+                                            e)
+                            : e;
+                default -> e;
+            };
+        }
     }
 
     private Reply config(String warehouse) {
@@ -174,6 +201,13 @@ public final class IcebergCatalog {
         return loadAfterChange(request.table(), call.client);
     }
 
+    private JsonNode exportable(JsonNode request) {
+        String table =
+                Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
+        return loader.load(() -> CatalogTable.open(server, table), TableLoader.Audience.ANY)
+                .metadata();
+    }
+
     private Reply tableExists(Call call) {
         CatalogTable.open(server, call.table);
         return Reply.NO_CONTENT;
@@ -223,10 +257,7 @@ public final class IcebergCatalog {
     }
 
     private static Reply noSuchNamespace(String name) {
-        return Reply.error(
-                404,
-                "NoSuchNamespaceException",
-                "Namespace does not exist: " + name + ". All tables are in '" + NAMESPACE + "'.");
+        return Reply.error(404, "NoSuchNamespaceException", "Namespace does not exist: " + name);
     }
 
     private static Reply unsupported(String method, String path) {

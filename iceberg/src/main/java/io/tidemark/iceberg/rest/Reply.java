@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** An HTTP response. Its body is JSON, or empty. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -15,6 +16,16 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
 
     static Reply of(JsonNode body) {
         return new Reply(200, JSON, Json.bytes(body));
+    }
+
+    /** Routes that are not of Iceberg's protocol report errors as the rest of the HTTP API does. */
+    static Reply ofOwnRoute(Supplier<JsonNode> route) {
+        try {
+            return of(route.get());
+        } catch (TidemarkException e) {
+            JsonNode body = Json.object().put("error", e.code().wireName()).put("message", e.getMessage());
+            return new Reply(e.code().httpStatus(), JSON, Json.bytes(body));
+        }
     }
 
     /** Clients pick their exception by the status and the type. */

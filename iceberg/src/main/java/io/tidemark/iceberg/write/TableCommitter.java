@@ -101,6 +101,9 @@ public final class TableCommitter {
                         .filter(state -> state.id().equals(id))
                         .isPresent(),
                 () -> {
+                    if (server.findTable(name).isPresent()) {
+                        throw ErrorCode.REFUSED.error("Requirement failed: table already exists");
+                    }
                     if (updates.snapshots.isEmpty()) {
                         create(header);
                         return;
@@ -113,13 +116,22 @@ public final class TableCommitter {
     }
 
     private void update(TableState state, Updates updates, List<UpdateRequirement> requirements) {
+        // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
+        Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
+        if (append != null && append.committedIn(state)) {
+            return;
+        }
+        checkRequirements(
+                state,
+                requirements.stream()
+                        .filter(requirement -> append == null || !(requirement instanceof AssertRefSnapshotID))
+                        .toList());
         checkIdentity(state.header(), updates);
         TableAltered change = Alterations.of(state.header(), updates);
         boolean alters = change.columns() != null
                 || !change.set().isEmpty()
                 || !change.removed().isEmpty();
-        if (updates.snapshots.isEmpty()) {
-            checkRequirements(state, requirements);
+        if (append == null) {
             if (alters) {
                 server.execute(state.name(), new AlterTable(state.id(), change));
             }
@@ -128,16 +140,6 @@ public final class TableCommitter {
         if (alters) {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
-        Append append = new Append(updates.snapshots);
-        if (append.committedIn(state)) {
-            return;
-        }
-        // Columns are only added, so files for an older schema fit; the branch is judged at the commit's own instant.
-        checkRequirements(
-                state,
-                requirements.stream()
-                        .filter(requirement -> !(requirement instanceof AssertRefSnapshotID))
-                        .toList());
         Long unchangedSince = append.unchangedSince(state, requirements);
         unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
             ClientFiles files = append.files(context.store(), policy, state.header());

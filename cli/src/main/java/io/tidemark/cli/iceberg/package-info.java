@@ -1,0 +1,2 @@
+/** The command that writes a table out as Iceberg. */
+package io.tidemark.cli.iceberg;

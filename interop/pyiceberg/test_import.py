@@ -1,0 +1,71 @@
+import datetime
+import os
+import pathlib
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from cluster import TableTest, call, catalog, rows_of
+from pyiceberg.exceptions import BadRequestError
+
+
+class ImportTest(TableTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.folder = pathlib.Path(os.environ["LAKE"], self.name)
+
+    def put(self, name: str, table: pa.Table) -> str:
+        path = self.folder / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(table, path)
+        return str(path)
+
+    def import_folder(self) -> None:
+        call("POST", "/iceberg/imports", {"table": self.name, "source": str(self.folder), "format": "parquet"})
+
+    def test_hive_folders(self) -> None:
+        self.put("day=2027-01-05/zip=00501/hour=7/a.parquet", pa.table({"id": [1], "v": ["x"]}))
+        self.put("day=2027-01-06/zip=__HIVE_DEFAULT_PARTITION__/hour=8/b.parquet", pa.table({"v": ["y"], "id": [2]}))
+        self.import_folder()
+        expected = [
+            {"id": 1, "v": "x", "day": datetime.date(2027, 1, 5), "zip": "00501", "hour": 7},
+            {"id": 2, "v": "y", "day": datetime.date(2027, 1, 6), "zip": None, "hour": 8},
+        ]
+        for reader in [self.load(), self.load(warehouse="manifests")]:
+            self.assertCountEqual(rows_of(reader.scan()), expected)
+            self.assertEqual(rows_of(reader.scan("day > '2027-01-05' and hour = 8")), expected[1:])
+
+    def test_a_path_value_that_pyiceberg_would_read_as_null_is_refused(self) -> None:
+        self.put("hour=0/a.parquet", pa.table({"id": [1]}))
+        self.import_folder()
+        with self.assertRaisesRegex(BadRequestError, "hour=0"):
+            rows_of(self.load().scan())
+        self.assertEqual(rows_of(self.load().scan(selected_fields=("id",))), [{"id": 1}])
+
+    def test_a_failed_import_leaves_no_table(self) -> None:
+        self.put("a.parquet", pa.table({"id": [1]}))
+        self.put("b.parquet", pa.table({"id": ["text"]}))
+        with self.assertRaisesRegex(RuntimeError, "b.parquet"):
+            self.import_folder()
+        self.assertFalse(catalog().table_exists(self.identifier))
+
+    def test_a_file_with_other_field_ids_is_not_served_until_it_is_rewritten(self) -> None:
+        self.create([], a="long", b="long")
+        swapped = pa.schema([pa.field(name, pa.int64(), metadata={"PARQUET:field_id": n}) for name, n in ["a2", "b1"]])
+        file = self.put("swapped.parquet", pa.table({"a": [1], "b": [2]}, swapped))
+        call("POST", self.path + "/commits", {"request_id": "1", "files": [file]})
+        with self.assertRaisesRegex(BadRequestError, "another field id"):
+            rows_of(self.load().scan())
+        with self.assertRaisesRegex(FileNotFoundError, "would-be-misread"):
+            rows_of(self.load(warehouse="manifests").scan())
+        call("POST", self.path + "/compact", {"purge": True})
+        self.assertEqual(rows_of(self.load().scan()), [{"a": 1, "b": 2}])
+
+    def test_added_files_stay_the_users(self) -> None:
+        data = pa.table({"id": [1]})
+        table = catalog().create_table(self.identifier, data.schema)
+        files = [self.put("a.parquet", data), self.put("b.parquet", data)]
+        table.add_files(files)
+        call("POST", self.path + "/compact")
+        call("POST", self.path + "/clean", {"retain_seconds": 0})
+        self.assertEqual(rows_of(self.load().scan()), [{"id": 1}] * 2)
+        self.assertTrue(all(map(os.path.exists, files)))

@@ -1,0 +1,76 @@
+import datetime
+import decimal
+import uuid
+
+from cluster import STORAGE, TableTest, call, rows_of
+from pyiceberg.exceptions import BadRequestError
+from pyiceberg.expressions import EqualTo, GreaterThan, In, IsNull, LessThanOrEqual, StartsWith
+from pyiceberg.table import StaticTable
+
+
+class ReadTest(TableTest):
+    def test_a_shipment_query_plans_only_its_files(self) -> None:
+        self.create(["shipment_id"], shipment_id="string", postcode="string")
+        for file in range(5):
+            before = self.write([{"shipment_id": f"s{i * 5 + file}", "postcode": f"P{file}"} for i in range(20)])
+        self.index("shipment_id")
+        self.index("postcode")
+        self.write([{"shipment_id": "s7", "postcode": "first"}, {"shipment_id": "s7", "postcode": None}])
+        self.write([{"shipment_id": "s8"}], "deletes")
+        s7 = EqualTo("shipment_id", "s7")
+
+        table = self.load()
+        self.assert_planned(table.scan(EqualTo("shipment_id", "s8")), 0, [])
+        self.assert_planned(table.scan(IsNull("postcode")), 1, [{"shipment_id": "s7", "postcode": None}])
+        self.assertEqual(len(list(table.scan(In("shipment_id", ["s1", "s6", "s4"])).plan_files())), 2)
+        self.assertEqual(len(list(table.scan(StartsWith("postcode", "P")).plan_files())), 5)
+        self.assertEqual(table.scan(StartsWith("postcode", "P")).count(), 98)
+        for _ in ["from the tail", "after compaction"]:
+            table = self.load()
+            self.assert_planned(table.scan(s7), 1, [{"shipment_id": "s7", "postcode": None}])
+            self.assert_planned(table.scan(s7, snapshot_id=before), 1, [{"shipment_id": "s7", "postcode": "P2"}])
+            static = StaticTable.from_metadata(table.metadata_location, STORAGE)
+            for reader in [table, self.load(warehouse="manifests"), static]:
+                self.assertCountEqual(rows_of(reader.scan()), self.own_rows())
+                self.assertCountEqual(rows_of(reader.scan(snapshot_id=before)), self.own_rows(before))
+            call("POST", self.path + "/compact")
+
+        call("POST", self.path + "/clean", {"retain_seconds": 0})
+        with self.assertRaisesRegex(BadRequestError, "expired"):
+            rows_of(table.scan(snapshot_id=before))
+        self.assertCountEqual(rows_of(self.load().scan()), self.own_rows())
+
+    def test_filters_on_every_type(self) -> None:
+        moment = datetime.datetime(2027, 1, 5, 10, 0, 0, 250)
+        values = {
+            "int": [-1, 0, 7],
+            "long": [-(2**40), 0, 2**60 + 1],
+            "double": [-1.5, 0.0, 0.1],
+            "string": ["", "a", "\U0001f4e6"],
+            "date": [datetime.date(1969, 12, day) for day in (1, 2, 3)],
+            "timestamp": [moment.replace(second=s) for s in (1, 2, 3)],
+            "timestamptz": [moment.replace(second=s, tzinfo=datetime.UTC) for s in (1, 2, 3)],
+            "decimal(9,2)": [decimal.Decimal(text) for text in ("-1.10", "0.00", "2.50")],
+        }
+        for kind, ascending in values.items():
+            with self.subTest(kind):
+                self.setUp()
+                self.create([], n="int", v=kind)
+                for n, value in enumerate(ascending):
+                    self.write([{"n": n, "v": value if isinstance(value, int | float) else str(value)}])
+                self.index("v")
+                table = self.load()
+                for n, value in enumerate(ascending):
+                    self.assert_planned(table.scan(EqualTo("v", value), ("n",)), 1, [{"n": n}])
+                    lower = [{"n": m} for m in range(n + 1)]
+                    self.assert_planned(table.scan(LessThanOrEqual("v", value), ("n",)), n + 1, lower)
+                    higher = [{"n": m} for m in range(n + 1, 3)]
+                    self.assertCountEqual(rows_of(table.scan(GreaterThan("v", value), ("n",))), higher)
+
+    def test_reads_the_other_types(self) -> None:
+        self.create([], u="uuid", b="binary", f="float", t="boolean", l="list<struct<a:int>>", m="map<string,long>")
+        one = uuid.uuid4()
+        self.write([{"u": str(one), "b": "NjE=", "f": 0.5, "t": True, "l": [{"a": 1}, None], "m": {"k": 2}}])
+        self.index("b")
+        expected = {"u": one, "b": b"61", "f": 0.5, "t": True, "l": [{"a": 1}, None], "m": [("k", 2)]}
+        self.assertEqual(rows_of(self.load().scan(EqualTo("b", b"61"))), [expected])

@@ -1,0 +1,51 @@
+package io.tidemark.interop;
+
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.rest.RESTCatalog;
+
+/** Iceberg's Java client, as an ingest job would use it. */
+public final class StockClients {
+    private StockClients() {}
+
+    public static RESTCatalog connect(String serverUrl, Map<String, String> options) {
+        return connect("tidemark", serverUrl + "/iceberg", options);
+    }
+
+    public static RESTCatalog connect(String name, String uri, Map<String, String> options) {
+        Map<String, String> all = new HashMap<>(options);
+        all.put(CatalogProperties.URI, uri);
+        all.put(CatalogProperties.FILE_IO_IMPL, LocalFileIO.class.getName());
+        RESTCatalog catalog = new RESTCatalog();
+        catalog.initialize(name, all);
+        return catalog;
+    }
+
+    /** Writes a data file where the table wants it. It is not committed. */
+    public static org.apache.iceberg.DataFile writeFile(Table table, Iterable<Object[]> rows) {
+        String path = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
+        try (OutputStream out =
+                new java.io.BufferedOutputStream(table.io().newOutputFile(path).create())) {
+            ParquetWriter writer = new ParquetWriter(IcebergSchemas.columnsOf(table.schema()), out);
+            rows.forEach(writer::write);
+            ParquetSource written = writer.finish(path);
+            return DataFiles.builder(table.spec())
+                    .withPath(path)
+                    .withFileSizeInBytes(written.size())
+                    .withRecordCount(written.rows())
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

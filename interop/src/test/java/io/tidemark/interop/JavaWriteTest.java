@@ -1,0 +1,269 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.IndexDefinition;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Iceberg's Java client writes. */
+class JavaWriteTest {
+    private static final Schema SCHEMA = new Schema(
+            Types.NestedField.optional(1, "id", Types.IntegerType.get()),
+            Types.NestedField.optional(2, "v", Types.StringType.get()));
+    private static final Map<String, String> KEYED = Map.of("tidemark.key", "id");
+
+    @TempDir
+    static Path folder;
+
+    static TestCluster cluster;
+    static RESTCatalog catalog;
+
+    @BeforeAll
+    static void start() {
+        cluster = new TestCluster(folder);
+        catalog = StockClients.connect(cluster.url(0), Map.of());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        catalog.close();
+        cluster.close();
+    }
+
+    @Test
+    void anIndexIsBuiltExactlyWhileWritersWithNoRetriesAppend() throws Exception {
+        create("busy", Map.of("tidemark.key", "id", "commit.retry.num-retries", "0"));
+        AtomicBoolean building = new AtomicBoolean(true);
+        Set<List<String>> written = ConcurrentHashMap.newKeySet();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<? extends Future<?>> writers = IntStream.range(0, 8)
+                    .mapToObj(writer -> threads.submit(() -> {
+                        try (RESTCatalog own = StockClients.connect(cluster.url(writer % 2), Map.of())) {
+                            Table table = own.loadTable(name("busy"));
+                            for (int id = writer + 1; building.get(); id += 8) {
+                                table.newAppend()
+                                        .appendFile(StockClients.writeFile(
+                                                table, List.of(new Object[] {id, "new"}, new Object[] {0, "hot"})))
+                                        .commit();
+                                written.add(List.of(String.valueOf(id), "new"));
+                            }
+                        }
+                        return null;
+                    }))
+                    .toList();
+            try {
+                await().atMost(Duration.ofMinutes(2)).until(() -> written.size() >= 16);
+                var index = cluster.client.table("busy").createIndex(IndexDefinition.of("v", "v"));
+                index.awaitReady();
+                assertThat(index.verify().exact()).isTrue();
+            } finally {
+                building.set(false);
+            }
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+        }
+        written.add(List.of("0", "hot"));
+        assertThat(cluster.scan("busy")).containsExactlyInAnyOrderElementsOf(written);
+        assertThat(cluster.client.table("busy").index("v").verify().exact()).isTrue();
+    }
+
+    @Test
+    void aRepeatedRequestCommitsOnceEvenAfterItsManifestsAreGone() throws Exception {
+        Table table = create("repeated", Map.of());
+        String request = appendRequest(table, file(table, 1, "a"));
+        assertThat(post(0, "repeated", request).statusCode()).isEqualTo(200);
+        await().until(() -> filesIn(table, "metadata").isEmpty());
+        assertThat(post(1, "repeated", request).statusCode()).isEqualTo(200);
+        assertThat(cluster.scan("repeated")).hasSize(1);
+    }
+
+    @Test
+    void aStaleAppendIsRebasedUnlessTheTableForbidsIt() throws Exception {
+        for (boolean rebase : List.of(true, false)) {
+            String name = "rebase_" + rebase;
+            Table table = create(name, Map.of("tidemark.rebase-appends", String.valueOf(rebase)));
+            String stale = appendRequest(table, file(table, 1, "stale"));
+            table.newAppend().appendFile(file(table, 2, "first")).commit();
+            assertThat(post(1, name, stale).statusCode()).isEqualTo(rebase ? 200 : 409);
+
+            table.newAppend().appendFile(file(table, 3, "more")).commit();
+            String beforeCompaction = appendRequest(table, file(table, 4, "last"));
+            cluster.client.table(name).compact();
+            assertThat(post(1, name, beforeCompaction).statusCode()).isEqualTo(200);
+            assertThat(cluster.scan(name)).hasSize(rebase ? 4 : 3);
+        }
+    }
+
+    @Test
+    void aRepeatedEpochOfAStreamCommitsOnce() {
+        Table table = create("stream", Map.of());
+        for (String epoch : List.of("1", "2", "1")) {
+            table.newFastAppend()
+                    .appendFile(file(table, 1, epoch))
+                    .set("spark.sql.streaming.queryId", "q")
+                    .set("spark.sql.streaming.epochId", epoch)
+                    .commit();
+        }
+        assertThat(cluster.scan("stream")).containsExactly(List.of("1", "1"), List.of("1", "2"));
+    }
+
+    @Test
+    void anIncrementalScanSeesOnlyTheNewFiles() throws IOException {
+        Table table = create("incremental", Map.of());
+        table.newAppend().appendFile(file(table, 1, "old")).commit();
+        long from = table.currentSnapshot().snapshotId();
+        List<DataFile> added = List.of(file(table, 2, "new"), file(table, 3, "new"));
+        added.forEach(file -> table.newAppend().appendFile(file).commit());
+        cluster.client.table("incremental").compact();
+        table.refresh();
+        try (var tasks =
+                table.newIncrementalAppendScan().fromSnapshotExclusive(from).planFiles()) {
+            assertThat(tasks)
+                    .map(task -> Path.of(task.file().location()).getFileName())
+                    .containsExactlyInAnyOrderElementsOf(added.stream()
+                            .map(file -> Path.of(file.location()).getFileName())
+                            .toList());
+        }
+    }
+
+    @Test
+    void cleanupDeletesAppendedFilesOnceTheyAreCompactedAndADropDeletesTheRest() {
+        Table table = create("cleaned", KEYED);
+        table.newAppend()
+                .appendFile(file(table, 1, "a"))
+                .appendFile(file(table, 2, "b"))
+                .commit();
+        file(table, 3, "not committed yet");
+        var own = cluster.client.table("cleaned");
+        own.compact();
+        assertThat(filesIn(table, "data")).hasSize(3);
+        own.clean(Duration.ZERO);
+        assertThat(filesIn(table, "data")).hasSize(1);
+        assertThat(cluster.scan("cleaned")).hasSize(2);
+        catalog.dropTable(name("cleaned"));
+        await().until(() -> filesIn(table, "data").isEmpty());
+    }
+
+    @Test
+    void filesOutsideTheTableAndTheAllowedPlacesAreRefused() throws Exception {
+        Table table = create("guarded", Map.of());
+        Table other = create("other", Map.of());
+        DataFile theirs = file(other, 1, "theirs");
+        String roundabout =
+                table.location() + "/data/../../" + Path.of(other.location()).getFileName() + "/data/"
+                        + Path.of(theirs.location()).getFileName();
+        for (DataFile file : List.of(
+                theirs,
+                DataFiles.builder(table.spec())
+                        .copy(theirs)
+                        .withPath(roundabout)
+                        .build())) {
+            assertThatThrownBy(() -> table.newAppend()
+                            .appendFile(file(table, 2, "mine"))
+                            .appendFile(file)
+                            .commit())
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContaining("not inside an allowed place");
+        }
+        String foreignList = appendRequest(other, theirs)
+                .replace(other.uuid().toString(), table.uuid().toString());
+        assertThat(post(0, "guarded", foreignList).body()).contains("not in the table's metadata folder");
+        assertThat(post(0, "guarded", "{\"updates\": 3}").statusCode()).isEqualTo(400);
+        assertThat(cluster.scan("guarded")).isEmpty();
+        assertThat(filesIn(other, "data")).hasSize(1);
+    }
+
+    @Test
+    void aCreateWhoseRowsAreRefusedLeavesNoTable() {
+        Transaction create =
+                catalog.buildTable(name("unborn"), SCHEMA).withProperties(KEYED).createTransaction();
+        DataFile missing = file(create.table(), 1, "a");
+        create.newAppend().appendFile(missing).commit();
+        create.table().io().deleteFile(missing.location());
+        assertThatThrownBy(create::commitTransaction)
+                .isInstanceOf(BadRequestException.class)
+                .hasMessageContaining("missing");
+        assertThat(catalog.tableExists(name("unborn"))).isFalse();
+    }
+
+    private static Table create(String table, Map<String, String> properties) {
+        return catalog.buildTable(name(table), SCHEMA)
+                .withProperties(properties)
+                .create();
+    }
+
+    private static TableIdentifier name(String table) {
+        return TableIdentifier.of("default", table);
+    }
+
+    private static DataFile file(Table table, int id, String value) {
+        return StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, value}));
+    }
+
+    /** What the client would send for an append now. */
+    private static String appendRequest(Table table, DataFile file) {
+        Snapshot snapshot = table.newAppend().appendFile(file).apply();
+        TableMetadata base = ((BaseTable) table).operations().current();
+        List<MetadataUpdate> updates = TableMetadata.buildFrom(base)
+                .setBranchSnapshot(snapshot, "main")
+                .build()
+                .changes();
+        return UpdateTableRequestParser.toJson(
+                new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, updates), updates));
+    }
+
+    private static HttpResponse<String> post(int server, String table, String body) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            URI uri = URI.create(cluster.url(server) + "/iceberg/v1/namespaces/default/tables/" + table);
+            return http.send(
+                    HttpRequest.newBuilder(uri)
+                            .POST(HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private static List<String> filesIn(Table table, String name) {
+        String[] files =
+                Path.of(table.location().replace("file://", ""), name).toFile().list();
+        return files == null ? List.of() : List.of(files);
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidemark.store.minio.MinioServer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the Python tests in {@code pyiceberg/} against a cluster. */
+class PyIcebergTest {
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void install() throws Exception {
+        Launchers.assumeInstalled(Launchers.PYTHON, "--version");
+    }
+
+    @Test
+    void onTheFolderStore() throws Exception {
+        try (TestCluster cluster = new TestCluster(folder)) {
+            run(cluster, Map.of("LAKE", folder.resolve("lake").toString()), "discover");
+        }
+    }
+
+    @Test
+    void onS3() throws Exception {
+        assumeTrue(MinioServer.isRequiredOrInstalled(), "MinIO is not installed");
+        try (MinioServer minio = MinioServer.start(folder.resolve("minio"));
+                TestCluster cluster = new TestCluster(
+                        folder,
+                        "cluster",
+                        options -> options.store(minio.createBucket("tables").toString())
+                                .environment(minio.environment()))) {
+            Map<String, String> variables = new HashMap<>(minio.environment());
+            variables.put("S3_ENDPOINT", minio.endpoint().toString());
+            run(cluster, variables, "test_read", "test_write");
+        }
+    }
+
+    private static void run(TestCluster cluster, Map<String, String> variables, String... tests) throws Exception {
+        ProcessBuilder python =
+                new ProcessBuilder(Launchers.PYTHON.toString(), "-m", "unittest").redirectErrorStream(true);
+        python.command().addAll(List.of(tests));
+        python.environment().putAll(variables);
+        python.environment().put("SERVERS", String.join(",", cluster.nodes.serverUrls()));
+        Process process = python.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).withFailMessage(() -> output).isZero();
+        assertThat(output).containsPattern("Ran [1-9][0-9]* tests");
+    }
+}

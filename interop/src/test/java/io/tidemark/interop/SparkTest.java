@@ -1,0 +1,237 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Read;
+import io.tidemark.client.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real Spark, with no plug-in and no setting but the catalog's address. */
+class SparkTest {
+    @TempDir
+    static Path folder;
+
+    static TestCluster cluster;
+    static Spark spark;
+
+    @BeforeAll
+    static void start() throws Exception {
+        Launchers.assumeInstalled(Launchers.SPARK, "--install");
+        cluster = new TestCluster(folder);
+        spark = new Spark(Launchers.SPARK, cluster.url(1), 2, folder);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (TestCluster _ = cluster;
+                Spark _ = spark) {
+            // Closes those that were started.
+        }
+    }
+
+    @Test
+    void aShipmentQueryPlansOnlyItsFilesThroughUpsertsDeletesAndCompaction() {
+        spark.sql(
+                "CREATE TABLE default.shipments (shipment_id string, postcode string, weight bigint) TBLPROPERTIES ('tidemark.key' = 'shipment_id')");
+        Table table = cluster.client.table("shipments");
+        for (int file = 0; file < 6; file++) {
+            int first = file;
+            table.writer()
+                    .write(
+                            "load-" + file,
+                            IntStream.range(0, 50)
+                                    .mapToObj(i -> new Object[] {"s" + (i * 6 + first), "P" + first, (long) i})
+                                    .toList())
+                    .instantOrThrow();
+        }
+        spark.sql("REFRESH TABLE default.shipments");
+        String query = "SELECT * FROM default.shipments WHERE shipment_id = 's7'";
+        assertThat(spark.sql(query).plannedFiles()).isEqualTo(6);
+        table.createIndex(IndexDefinition.of("by_id", "shipment_id")).awaitReady();
+        table.createIndex(IndexDefinition.of("by_postcode", "postcode")).awaitReady();
+        long before = table.writer()
+                .delete("delete-1", List.<Object[]>of(new Object[] {"s0"}))
+                .instantOrThrow();
+
+        spark.sql(
+                "INSERT INTO default.shipments SELECT /*+ COALESCE(1) */ * FROM VALUES ('s7', 'NEW', 70), ('s8', 'NEW', 80)");
+        assertPlanned(query, 1, List.of(List.of("s7", "NEW", "70")));
+        table.writer()
+                .delete("delete-2", List.<Object[]>of(new Object[] {"s9"}))
+                .instantOrThrow();
+        spark.sql("REFRESH TABLE default.shipments");
+        assertPlanned("SELECT * FROM default.shipments WHERE shipment_id = 's9'", 0, List.of());
+        assertPlanned(
+                "SELECT weight FROM default.shipments WHERE shipment_id IN ('s7', 's10', 'none')",
+                2,
+                List.of(List.of("70"), List.of("1")));
+        assertPlanned("SELECT count(*) FROM default.shipments WHERE postcode LIKE 'NE%'", 1, List.of(List.of("2")));
+        assertPlanned(
+                "SELECT count(*) FROM default.shipments WHERE postcode > 'P0' AND postcode <= 'P2'",
+                2,
+                List.of(List.of("98")));
+
+        for (int round = 0; round < 2; round++) {
+            spark.sql("REFRESH TABLE default.shipments");
+            assertPlanned(query, 1, List.of(List.of("s7", "NEW", "70")));
+            assertPlanned(
+                    "SELECT * FROM default.shipments VERSION AS OF " + before + " WHERE shipment_id = 's7'",
+                    1,
+                    List.of(List.of("s7", "P1", "1")));
+            for (String catalog : List.of("tidemark", "manifests")) {
+                String name = catalog + ".default.shipments";
+                spark.sql("REFRESH TABLE " + name);
+                assertRows("SELECT * FROM " + name, cluster.scan("shipments"));
+                assertRows("SELECT count(*) FROM " + name, List.of(List.of("298")));
+                assertRows(
+                        "SELECT * FROM " + name + " VERSION AS OF " + before,
+                        cluster.scan("shipments", Read.latest().at(before)));
+                assertRows(
+                        "SELECT * FROM " + catalog + ".default.`shipments@" + before + "`",
+                        cluster.scan("shipments", Read.latest().at(before)));
+            }
+            table.compact();
+        }
+        assertThat(table.info().files()).isEqualTo(1);
+    }
+
+    @Test
+    void createsAsSelectAndAddsColumns() {
+        spark.sql(
+                "CREATE TABLE default.made AS SELECT id, named_struct('a', id, 'b', array('x')) AS nested, date '2027-01-05' AS day, timestamp '2027-01-05 10:00:00' + make_interval(0, 0, 0, 0, 0, 0, id) AS at, cast(id / 4 AS decimal(9, 2)) AS price FROM range(10)");
+        spark.sql("ALTER TABLE default.made ADD COLUMNS (note string COMMENT 'free text', more int)");
+        spark.sql("ALTER TABLE default.made SET TBLPROPERTIES ('team' = 'support')");
+        spark.sql("INSERT INTO default.made (id, note) VALUES (10, 'last')");
+        Table table = cluster.client.table("made");
+        table.createIndex(IndexDefinition.of("by_at", "at")).awaitReady();
+        table.createIndex(IndexDefinition.of("by_day_price", "day", "price")).awaitReady();
+        assertPlanned(
+                "SELECT id, nested.b[0] FROM default.made WHERE at = timestamp '2027-01-05 10:00:03'",
+                1,
+                List.of(List.of("3", "x")));
+        assertPlanned(
+                "SELECT id FROM default.made WHERE day = date '2027-01-05' AND price > 2", 1, List.of(List.of("9")));
+        assertRows(
+                "SELECT id, note FROM default.made",
+                cluster.scan("made", Read.latest().columns("id", "note")));
+        assertRows("SHOW TBLPROPERTIES default.made ('team')", List.of(List.of("team", "support")));
+        assertThat(spark.sql("DESCRIBE default.made").rows()).contains(List.of("note", "string", "free text"));
+        spark.sql("DROP TABLE default.made");
+        assertThat(cluster.client.tableNames()).doesNotContain("made");
+    }
+
+    @Test
+    void whatIsRefusedChangesNothing() {
+        spark.sql("CREATE TABLE default.kept AS SELECT id, 'a' AS v FROM range(4)");
+        List<List<String>> rows = cluster.scan("kept");
+        for (String statement : List.of(
+                "DELETE FROM default.kept WHERE id = 1",
+                "UPDATE default.kept SET v = 'b' WHERE id = 1",
+                "INSERT OVERWRITE default.kept VALUES (9, 'z')",
+                "TRUNCATE TABLE default.kept",
+                "REPLACE TABLE default.kept AS SELECT 1L AS id, 'z' AS v",
+                "ALTER TABLE default.kept RENAME COLUMN v TO w",
+                "ALTER TABLE default.kept DROP COLUMN v",
+                "ALTER TABLE default.kept ADD PARTITION FIELD v",
+                "ALTER TABLE default.kept CREATE TAG t",
+                "CALL tidemark.system.remove_orphan_files('default.kept')",
+                "CREATE TABLE default.parted (a int) PARTITIONED BY (a)")) {
+            assertThatThrownBy(() -> spark.sql(statement), statement).hasMessageContaining("Cannot ");
+        }
+        assertThat(cluster.scan("kept")).isEqualTo(rows);
+        assertRows("SELECT * FROM default.kept", rows);
+    }
+
+    /** Version 2 has position delete files, and version 3 has deletion vectors. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anIcebergTableComesInPlaceAndLeavesAgain(int version) throws Exception {
+        String source = "lake.db.old" + version;
+        String name = "came" + version;
+        spark.sql("CREATE TABLE " + source
+                + " (id bigint, depot string, v string, dropped int) USING iceberg PARTITIONED BY (depot, bucket(2, id))"
+                + " TBLPROPERTIES ('format-version' = '" + version + "', 'write.delete.mode' = 'merge-on-read')");
+        spark.sql("INSERT INTO " + source + " SELECT id, concat('d', id % 2), concat('v', id), 7 FROM range(40)");
+        spark.sql("ALTER TABLE " + source + " RENAME COLUMN v TO renamed");
+        spark.sql("ALTER TABLE " + source + " ADD COLUMN v string");
+        spark.sql("ALTER TABLE " + source + " ADD COLUMN brief int");
+        spark.sql("INSERT INTO " + source + " VALUES (100, 'd0', 'r', 7, 'added', 1)");
+        spark.sql("ALTER TABLE " + source + " DROP COLUMNS (dropped, brief)");
+        spark.sql("DELETE FROM " + source + " WHERE id % 7 = 3");
+        assertThat(spark.sql("SELECT * FROM " + source + ".delete_files").rows())
+                .isNotEmpty();
+        List<List<String>> rows = spark.sql("SELECT * FROM " + source).rows();
+
+        cluster.command("import", name, folder.resolve("lake/db/old" + version).toString(), "--key", "id");
+        assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(rows);
+        Table table = cluster.client.table(name);
+        table.createIndex(IndexDefinition.of("by_renamed", "renamed")).awaitReady();
+        assertThat(table.index("by_renamed").verify().exact()).isTrue();
+        table.addColumn("later", "int");
+        assertRows("SELECT count(later) FROM default." + name, List.of(List.of("0")));
+        spark.sql("INSERT INTO default." + name + " VALUES (1, 'd9', 'upserted', NULL, NULL)");
+        assertRows("SELECT * FROM default." + name, cluster.scan(name));
+
+        List<List<String>> left = cluster.scan(name);
+        cluster.command(
+                "export", name, folder.resolve("lake/db/linked" + version).toString(), "--in-place");
+        assertRows("SELECT * FROM lake.db.linked" + version, left);
+        cluster.command("export", name, folder.resolve("lake/db/left" + version).toString());
+        table.compact();
+        assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(left);
+        table.clean(Duration.ZERO);
+        table.drop();
+        assertRows("SELECT * FROM lake.db.left" + version, left);
+        spark.sql("DELETE FROM lake.db.left" + version + " WHERE id > 1");
+        assertRows("SELECT renamed FROM lake.db.left" + version, List.of(List.of("v0"), List.of("upserted")));
+        assertRows("SELECT * FROM " + source, rows);
+    }
+
+    @Test
+    void hiveFoldersBecomeColumns() throws Exception {
+        Path place = folder.resolve("lake/hive");
+        spark.sql("INSERT OVERWRITE DIRECTORY '" + place
+                + "/day=2027-01-05/zip=00501/hour=0' USING parquet SELECT 1L AS id");
+        spark.sql("INSERT OVERWRITE DIRECTORY '" + place
+                + "/day=2027-01-06/zip=a%2Fb c/hour=13' USING parquet SELECT 2L AS id");
+        spark.sql("INSERT OVERWRITE DIRECTORY '" + place
+                + "/day=__HIVE_DEFAULT_PARTITION__/zip=x/hour=13' USING parquet SELECT 3L AS id");
+        cluster.command("import", "hive", place.toString());
+        List<List<String>> rows = List.of(
+                List.of("1", "2027-01-05", "00501", "0"),
+                List.of("2", "2027-01-06", "a/b c", "13"),
+                Arrays.asList("3", null, "x", "13"));
+        assertThat(cluster.scan("hive")).containsExactlyInAnyOrderElementsOf(rows);
+        assertRows("SELECT * FROM default.hive", rows);
+        assertRows("SELECT * FROM manifests.default.hive", rows);
+        assertPlanned("SELECT id FROM default.hive WHERE hour = 13 AND day IS NULL", 1, List.of(List.of("3")));
+        assertPlanned(
+                "SELECT id FROM default.hive WHERE hour < 13 OR zip LIKE 'a/%'",
+                2, List.of(List.of("1"), List.of("2")));
+        cluster.command("export", "hive", folder.resolve("lake/db/hive").toString());
+        assertRows("SELECT * FROM lake.db.hive", rows);
+    }
+
+    private static void assertRows(String query, List<List<String>> expected) {
+        assertThat(spark.sql(query).rows()).as(query).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private static void assertPlanned(String query, int files, List<List<String>> expected) {
+        Spark.Result result = spark.sql(query);
+        assertThat(result.rows()).as(query).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(result.plannedFiles()).as(query).isEqualTo(files);
+    }
+}
