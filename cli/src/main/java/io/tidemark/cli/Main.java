@@ -30,8 +30,9 @@ import picocli.CommandLine.ScopeType;
         version = "tidemark 0.1.0",
         mixinStandardHelpOptions = true,
         usageHelpWidth = 100,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main implements Terminal.Owner {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -47,9 +48,8 @@ import picocli.CommandLine.ScopeType;
             CompactCommand.class,
             CleanCommand.class,
             BenchCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main implements Terminal.Owner {
+            CommandLine.HelpCommand.class);
+
     private final Terminal terminal;
 
     private Main(Terminal terminal) {
@@ -63,8 +63,9 @@ public final class Main implements Terminal.Owner {
     /** Returns the exit status. */
     public static int run(Terminal terminal, String... arguments) {
         Failures failures = new Failures(terminal, List.of(arguments).contains("--json"));
-        CommandLine root = new CommandLine(new Main(terminal))
-                .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
+        CommandLine root = new CommandLine(new Main(terminal));
+        commandsFor(arguments).forEach(root::addSubcommand);
+        root.setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
@@ -79,6 +80,16 @@ public final class Main implements Terminal.Owner {
                         "  tidemark index create parcels postcode",
                         "  tidemark lookup parcels postcode 'SW1A 1AA'");
         return root.execute(arguments);
+    }
+
+    /** Reading every command's options would take longer than a lookup does. */
+    private static List<Class<?>> commandsFor(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0])
+                        && command != CommandLine.HelpCommand.class)
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
     }
 
     @Override

@@ -216,6 +216,11 @@ class CommandsTest {
         assertThat(process.waitFor()).isZero();
     }
 
+    @Test
+    void theLaunchersRehearsalRunsToItsEnd() throws IOException {
+        assertThat(Rehearsal.run(folder.resolve("rehearsal"))).isZero();
+    }
+
     private static long load(String table) {
         shell.ok("table create " + table + " --from parcels.csv --key id");
         return shell.ok("write " + table + " parcels.csv --json")

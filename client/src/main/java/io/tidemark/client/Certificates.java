@@ -10,12 +10,25 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** TLS for a cluster whose certificate the JVM does not already trust. */
 final class Certificates {
     private Certificates() {}
+
+    /** For plain HTTP. The JDK's client insists on a context, and its default one parses every root certificate. */
+    static SSLContext trustingNone() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[0], new TrustManager[0], null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
     static SSLContext trusting(Path pemFile) {
         try (InputStream pem = Files.newInputStream(pemFile)) {

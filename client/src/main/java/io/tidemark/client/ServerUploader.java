@@ -41,9 +41,4 @@ final class ServerUploader implements Uploader {
                 .path("part")
                 .asText();
     }
-
-    @Override
-    public long partBytes() {
-        return 32L << 20;
-    }
 }

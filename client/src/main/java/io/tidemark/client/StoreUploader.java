@@ -28,11 +28,6 @@ final class StoreUploader implements Uploader {
         return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows);
     }
 
-    @Override
-    public long partBytes() {
-        return 512L << 20;
-    }
-
     private TableSpec currentSpec() {
         TableSpec spec = current.get();
         if (!spec.id().equals(first.id())) {

@@ -47,13 +47,14 @@ public final class Table {
             return writer(store);
         }
         Schema schema = spec().schema();
-        return new TableWriter(this, schema, new ServerUploader(servers, path, schema));
+        return new TableWriter(this, schema, new ServerUploader(servers, path, schema), scheduler);
     }
 
     /** A writer that uploads straight to the cluster's store, whatever the client was built with. */
     public TableWriter writer(ObjectStore clusterStore) {
         TableSpec first = spec();
-        return new TableWriter(this, first.schema(), new StoreUploader(clusterStore, scheduler, first, this::spec));
+        return new TableWriter(
+                this, first.schema(), new StoreUploader(clusterStore, scheduler, first, this::spec), scheduler);
     }
 
     /**

@@ -1,11 +1,14 @@
 package io.tidemark.client;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Uploads rows as parts, which no reader sees until {@link Table#commit}. A part is plain text, so tasks can prepare
@@ -15,11 +18,15 @@ import java.util.List;
  * and never conflict.
  */
 public final class TableWriter {
+    private static final int PARALLEL_UPLOADS = 4;
+
     private final Table table;
     private final Schema schema;
     private final Uploader uploader;
+    private final Scheduler scheduler;
 
-    TableWriter(Table table, Schema schema, Uploader uploader) {
+    TableWriter(Table table, Schema schema, Uploader uploader, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.table = table;
         this.schema = schema;
         this.uploader = uploader;
@@ -45,13 +52,18 @@ public final class TableWriter {
         return uploader.upload(PartKind.DELETES, keys.iterator());
     }
 
-    /** Uploads any number of rows, as parts of a good size, in order. */
+    /** Uploads any number of rows as several parts at a time, in bounded memory. The parts are in row order. */
     public List<String> prepareAll(PartKind kind, Iterator<Object[]> rows) {
-        List<String> parts = new ArrayList<>();
-        do {
-            parts.add(uploader.upload(kind, new NextPart(rows, uploader.partBytes())));
-        } while (rows.hasNext());
-        return parts;
+        List<CompletableFuture<String>> parts = new ArrayList<>();
+        new PartBatches(rows, columns(kind)).forEachRemaining(batch -> {
+            if (parts.size() >= PARALLEL_UPLOADS) {
+                scheduler.await(parts.get(parts.size() - PARALLEL_UPLOADS));
+            }
+            parts.add(scheduler.fork(() -> uploader.upload(kind, batch.iterator())));
+        });
+        return parts.isEmpty()
+                ? List.of(uploader.upload(kind, Collections.emptyIterator()))
+                : parts.stream().map(scheduler::await).toList();
     }
 
     /** Prepares and commits rows. */

@@ -38,7 +38,9 @@ public final class TidemarkClient implements AutoCloseable {
     private final @Nullable ObjectStore store;
 
     private TidemarkClient(Builder builder) {
-        this.servers = new Servers(builder.urls, builder.token, builder.tls, builder.patience, threads);
+        boolean plain = builder.urls.stream().noneMatch(url -> "https".equals(url.getScheme()));
+        SSLContext tls = plain ? Certificates.trustingNone() : builder.tls;
+        this.servers = new Servers(builder.urls, builder.token, tls, builder.patience, threads);
         this.store = builder.store;
     }
 

@@ -7,7 +7,4 @@ import java.util.Iterator;
 interface Uploader {
     /** Returns the part's token. */
     String upload(PartKind kind, Iterator<Object[]> rows);
-
-    /** Roughly how many bytes of values one part should hold. */
-    long partBytes();
 }

@@ -16,7 +16,7 @@ public final class RowCheck {
     }
 
     /** A copy that stays as it is, even if the writer reuses its arrays. */
-    public Object[] copyOf(Object[] row, int number) {
+    public Object[] copyOf(Object[] row, long number) {
         if (row.length != columns.size()) {
             throw ErrorCode.INVALID.error("Invalid row " + number + ": it has " + row.length + " values. Expected "
                     + columns.stream().map(Column::name).collect(Collectors.joining(", ")));

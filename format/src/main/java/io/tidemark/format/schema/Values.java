@@ -9,7 +9,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.regex.Pattern;
 public final class Values {
     private static final int SHOWN_CHARACTERS = 80;
     private static final int MAX_NUMBER_CHARACTERS = 1_100;
-    private static final int DATE_CHARACTERS = 10;
+
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern FINITE_TEXT =
             Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]++)?");
@@ -151,8 +150,8 @@ public final class Values {
             case FLOAT -> parseFloating(text, Float::valueOf);
             case BOOLEAN -> parseBoolean(text);
             case DATE -> LocalDate.parse(text);
-            case TIMESTAMP -> LocalDateTime.parse(isoTimestamp(text));
-            case TIMESTAMPTZ -> OffsetDateTime.parse(isoTimestamp(text)).toInstant();
+            case TIMESTAMP -> Timestamps.parseLocal(text);
+            case TIMESTAMPTZ -> Timestamps.parseInstant(text);
             case UUID -> UUID.fromString(matching(UUID_TEXT, text));
             case BINARY -> Base64.getDecoder().decode(text);
         };
@@ -185,11 +184,6 @@ public final class Values {
             throw new IllegalArgumentException();
         }
         return Boolean.valueOf(text);
-    }
-
-    /** SQL puts a space where ISO 8601 has a T. */
-    private static String isoTimestamp(String text) {
-        return text.indexOf(' ') >= DATE_CHARACTERS ? text.replaceFirst(" ", "T") : text;
     }
 
     private static String matching(Pattern pattern, String text) {
