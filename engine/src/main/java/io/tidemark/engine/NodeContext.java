@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.run.RunWriter;
 import io.tidemark.store.ObjectStore;
 
 /** Everything through which a node touches the world, so that a simulation can replace it. */
@@ -13,7 +14,26 @@ public record NodeContext(
         ReadCache cache,
         Transport transport,
         MeterRegistry metrics,
-        Settings settings) {
+        Settings settings,
+        RunWriter runWriter) {
+    /** All of a node's tasks share one run writer, and so its sort buffers. */
+    public NodeContext(
+            Scheduler scheduler,
+            ObjectStore store,
+            ReadCache cache,
+            Transport transport,
+            MeterRegistry metrics,
+            Settings settings) {
+        this(
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache)));
+    }
+
     public ParquetFiles parquet() {
         return new ParquetFiles(store, scheduler, cache);
     }

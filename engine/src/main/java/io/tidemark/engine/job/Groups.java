@@ -3,34 +3,44 @@ package io.tidemark.engine.job;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /** Cuts lists into consecutive groups. */
 final class Groups {
     private Groups() {}
 
     /** Each group is the longest whose weights add up to at most 1, but has at least one item. */
-    static <T> List<List<T>> packed(List<T> items, java.util.function.ToDoubleFunction<T> weight) {
+    static <T> List<List<T>> packed(List<T> items, ToDoubleFunction<T> weight) {
         List<List<T>> groups = new ArrayList<>();
-        int start = 0;
-        double sum = 0;
-        for (int i = 0; i < items.size(); i++) {
-            double next = weight.applyAsDouble(items.get(i));
-            if (i > start && sum + next > 1) {
-                groups.add(items.subList(start, i));
-                start = i;
-                sum = 0;
-            }
-            sum += next;
-        }
-        if (start < items.size()) {
-            groups.add(items.subList(start, items.size()));
+        for (int start = 0; start < items.size(); start += groups.getLast().size()) {
+            groups.add(first(items.subList(start, items.size()), weight));
         }
         return groups;
     }
 
-    /** Opening a file takes a few requests, so tiny files count as more rows than they have. */
     static List<List<DataFile>> ofRows(List<DataFile> files, long rows, int mostFiles) {
-        return packed(files, file -> Math.max((double) file.rows() / rows, 1.0 / mostFiles));
+        return packed(files, weight(rows, mostFiles));
+    }
+
+    /** The first group of {@link #ofRows}, or no files if there are none. */
+    static List<DataFile> firstOfRows(List<DataFile> files, long rows, int mostFiles) {
+        return first(files, weight(rows, mostFiles));
+    }
+
+    /** Opening a file takes a few requests, so tiny files count as more rows than they have. */
+    private static ToDoubleFunction<DataFile> weight(long rows, int mostFiles) {
+        return file -> Math.max((double) file.rows() / rows, 1.0 / mostFiles);
+    }
+
+    private static <T> List<T> first(List<T> items, ToDoubleFunction<T> weight) {
+        double sum = 0;
+        for (int i = 0; i < items.size(); i++) {
+            sum += weight.applyAsDouble(items.get(i));
+            if (i > 0 && sum > 1) {
+                return items.subList(0, i);
+            }
+        }
+        return items;
     }
 
     static <T> List<List<T>> ofSize(List<T> items, int size) {

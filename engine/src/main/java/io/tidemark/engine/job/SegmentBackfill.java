@@ -22,8 +22,7 @@ import java.util.stream.Stream;
 
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
 final class SegmentBackfill {
-    /** Every range reads from every piece, so both are limited. */
-    private static final int MAX_FAN = 512;
+
     /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
     private static final double MERGE_COST = 0.05;
 
@@ -53,7 +52,7 @@ final class SegmentBackfill {
                 .sum();
         TaskGroup group = new TaskGroup(Lane.BUILD);
         List<CompletableFuture<Run>> sorting = new ArrayList<>();
-        for (Gap gap : unsorted(segment, pieceRows(rows))) {
+        for (Gap gap : unsorted(segment, rows)) {
             pacer.pay(job, gap.rows());
             sorting.add(job.vital(sort(gap, group).thenApply(run -> {
                 job.record(new PieceSorted(
@@ -63,7 +62,7 @@ final class SegmentBackfill {
         }
         List<Run> pieces = Stream.concat(segment.pieceRuns().stream(), job.awaitAll(sorting).stream())
                 .toList();
-        int ranges = Math.clamp(Math.ceilDiv(rows, term.taskRows(rows)), 1, MAX_FAN);
+        int ranges = sizes().ranges(rows);
         // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
         TableState cut = term.record(
                         new SegmentCut(index.id(), segment.fromId(), MergePlan.cuts(index.layout(), pieces, ranges)))
@@ -72,37 +71,43 @@ final class SegmentBackfill {
                 cut.index(index.id()).backfill().segments().get(segment.fromId()));
     }
 
-    /** A throttled build takes small pieces, so that its load and its progress are even. */
-    private long pieceRows(long segmentRows) {
-        long rate = pacer.rowsPerSecond();
-        long wanted = Math.min(term.taskRows(segmentRows), rate == 0 ? Long.MAX_VALUE : Math.ceilDiv(rate, 2));
-        return Math.max(wanted, segmentRows / MAX_FAN);
+    private BackfillSizes sizes() {
+        return new BackfillSizes(term.settings().taskRows(), term.board().slots(), pacer.rowsPerSecond());
     }
 
-    private List<Gap> unsorted(Segment segment, long pieceRows) {
+    private List<Gap> unsorted(Segment segment, long segmentRows) {
         List<Gap> gaps = new ArrayList<>();
         long from = segment.fromId();
         for (Segment.Piece done : segment.pieces().values()) {
-            divide(from, done.fromId(), pieceRows, gaps);
+            divide(from, done.fromId(), segmentRows, gaps);
             from = done.toId();
         }
-        divide(from, segment.toId(), pieceRows, gaps);
+        divide(from, segment.toId(), segmentRows, gaps);
         return gaps;
     }
 
-    private void divide(long fromId, long toId, long pieceRows, List<Gap> gaps) {
-        List<DataFile> files = term.state().retainedFiles(fromId, toId).toList();
-        List<List<DataFile>> groups =
-                Groups.ofRows(files, pieceRows, Math.max(IndexTasks.FILES_PER_TASK, files.size() / MAX_FAN));
-        if (groups.isEmpty() && fromId < toId) {
-            gaps.add(new Gap(fromId, toId, 0));
+    private void divide(long fromId, long toId, long segmentRows, List<Gap> gaps) {
+        if (fromId == toId) {
+            return;
         }
-        for (int i = 0; i < groups.size(); i++) {
-            long start = i == 0 ? fromId : groups.get(i).getFirst().id();
-            long end =
-                    i + 1 == groups.size() ? toId : groups.get(i + 1).getFirst().id();
-            gaps.add(new Gap(
-                    start, end, groups.get(i).stream().mapToLong(DataFile::rows).sum()));
+        TableState state = term.state();
+        List<DataFile> files = state.retainedFiles(fromId, toId).toList();
+        long rowsLeft = state.retainedFiles(
+                        fromId, state.index(index.id()).plan().fileIds())
+                .mapToLong(DataFile::rows)
+                .sum();
+        BackfillSizes sizes = sizes();
+        int mostFiles = Math.max(IndexTasks.FILES_PER_TASK, files.size() / BackfillSizes.MAX_FAN);
+        long start = fromId;
+        for (int next = 0; start < toId; ) {
+            List<DataFile> group = Groups.firstOfRows(
+                    files.subList(next, files.size()), sizes.pieceRows(segmentRows, rowsLeft), mostFiles);
+            next += group.size();
+            long end = next == files.size() ? toId : files.get(next).id();
+            long rows = group.stream().mapToLong(DataFile::rows).sum();
+            gaps.add(new Gap(start, end, rows));
+            rowsLeft -= rows;
+            start = end;
         }
     }
 

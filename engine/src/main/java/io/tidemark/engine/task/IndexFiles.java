@@ -19,7 +19,7 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, boolean pie
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        return new Shards(new RunWriter(node.store(), node.scheduler(), node.parquet())
+        return new Shards(node.runWriter()
                 .index(index, files, piece, output.names(node, "run")));
     }
 

@@ -1,0 +1,32 @@
+package io.tidemark.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BackfillSizesTest {
+    private static final long TASK_ROWS = 4 << 20;
+    private static final long ROWS = 300_000_000;
+
+    @Test
+    void piecesShrinkAsTheWorkRunsOut() {
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(3 * TASK_ROWS);
+        assertThat(sizes.pieceRows(ROWS, 80_000_000)).isEqualTo(5_000_000);
+        assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(ROWS / 96);
+    }
+
+    @Test
+    void aThrottledBuildTakesHalfASecondAtATimeUnlessThatMakesTooManyPieces() {
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 2_000_000).pieceRows(ROWS, ROWS))
+                .isEqualTo(1_000_000);
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 10).pieceRows(ROWS, ROWS)).isEqualTo(ROWS / BackfillSizes.MAX_FAN);
+    }
+
+    @Test
+    void rangesComeInWholeRoundsWithinTheFan() {
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS)).isEqualTo(40);
+        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0).ranges(ROWS)).isEqualTo(BackfillSizes.MAX_FAN);
+        assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0)).isEqualTo(1);
+    }
+}
