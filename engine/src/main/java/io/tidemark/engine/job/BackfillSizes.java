@@ -11,8 +11,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     /** Bounds the pieces and the ranges of a segment, and so the reads of its merge. */
     static final int MAX_FAN = 512;
 
-    private static final int TASK_ROWS_PER_PIECE = 3;
-    private static final int TASK_ROWS_PER_RANGE = 2;
+    private static final int LARGEST_MULTIPLE_OF_TASK_ROWS = 2;
     private static final int SMALLEST_SHARE_OF_TASK_ROWS = 16;
     // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
     private static final int SMALLEST_PIECES_PER_SLOT = 12;
@@ -25,7 +24,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft) {
         long tapered = Math.max(rowsLeft / (2L * slots), segmentRows / ((long) SMALLEST_PIECES_PER_SLOT * slots));
-        long wanted = Math.clamp(tapered, smallestRows(), TASK_ROWS_PER_PIECE * taskRows);
+        long wanted = Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
         long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
         return Math.max(Math.min(wanted, allowed), segmentRows / MAX_FAN);
@@ -33,10 +32,13 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
 
     /** Ranges are of one size, so they come in whole rounds over the slots. */
     int ranges(long segmentRows) {
-        long rows = Math.clamp(
-                segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), TASK_ROWS_PER_RANGE * taskRows);
+        long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
         long ranges = Math.ceilDiv(segmentRows, rows);
         return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);
+    }
+
+    private long largestRows() {
+        return LARGEST_MULTIPLE_OF_TASK_ROWS * taskRows;
     }
 
     private long smallestRows() {

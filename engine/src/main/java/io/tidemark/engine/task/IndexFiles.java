@@ -3,7 +3,6 @@ package io.tidemark.engine.task;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.RunWriter;
 import java.util.List;
 
 /** Writes the entries of some files. A {@code piece} is only an input for a merge. */
@@ -19,8 +18,7 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, boolean pie
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        return new Shards(node.runWriter()
-                .index(index, files, piece, output.names(node, "run")));
+        return new Shards(node.runWriter().index(index, files, piece, output.names(node, "run")));
     }
 
     @Override

@@ -11,7 +11,7 @@ class BackfillSizesTest {
     @Test
     void piecesShrinkAsTheWorkRunsOut() {
         BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
-        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(3 * TASK_ROWS);
+        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(2 * TASK_ROWS);
         assertThat(sizes.pieceRows(ROWS, 80_000_000)).isEqualTo(5_000_000);
         assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(ROWS / 96);
     }

@@ -25,8 +25,13 @@ public final class KeyHash {
             state = fold(state ^ (long) WORDS.get(bytes, next), FIRST_MULTIPLIER);
         }
         long rest = 0;
-        for (; next < end; next++) {
-            rest = rest << Byte.SIZE | (bytes[next] & 0xFF);
+        if (end - start >= Long.BYTES) {
+            long lastWord = Long.reverseBytes((long) WORDS.get(bytes, end - Long.BYTES));
+            rest = lastWord & ~(-1L << Byte.SIZE * (end - next));
+        } else {
+            for (; next < end; next++) {
+                rest = rest << Byte.SIZE | (bytes[next] & 0xFF);
+            }
         }
         return fold(fold(state ^ rest, FIRST_MULTIPLIER), SECOND_MULTIPLIER) >>> (Long.SIZE - BITS);
     }

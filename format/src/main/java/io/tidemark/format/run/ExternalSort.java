@@ -3,6 +3,7 @@ package io.tidemark.format.run;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Spares;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ExternalSort {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final RunLimits limits;
-    private final SorterPool sorters = new SorterPool();
+    private final Spares<Layout, EntrySorter> sorters = new Spares<>();
 
     ExternalSort(ObjectStore store, Scheduler scheduler, RunLimits limits) {
         this.store = store;
@@ -47,7 +48,7 @@ final class ExternalSort {
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int rows, boolean piece, Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, newLocation, layout, limits, piece)) {
-            EntrySorter sorter = sorters.take(layout);
+            EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             for (FileKeys file : files) {
                 int before = writer.rows();

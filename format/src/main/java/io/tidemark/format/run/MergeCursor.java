@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.Objects;
@@ -79,22 +80,25 @@ final class MergeCursor {
     }
 
     private void decodeNextBlock() {
-        ShardReader.Chunk current = Objects.requireNonNull(chunk);
-        if (nextBlock == current.to()) {
-            current = scheduler.await(Objects.requireNonNull(chunkAhead));
-            chunk = current;
+        if (chunk == null) {
+            chunk = scheduler.await(Objects.requireNonNull(chunkAhead));
             chunkAhead = null;
         }
+        ShardReader.Chunk current = chunk;
         int ahead = current.to();
         if (chunkAhead == null && ahead < endBlock) {
             chunkAhead = scheduler.fork(() -> read(ahead));
         }
         shard.decode(current, nextBlock++, block, Cut.START, null);
+        if (nextBlock == current.to() && !shard.inMemory()) {
+            chunk = null;
+            Buffers.giveBack(current.bytes());
+        }
         renumbering.apply(block, shard);
         nextEntry = block.rank(from);
     }
 
     private ShardReader.Chunk read(int firstBlock) {
-        return shard.read(store, firstBlock, shard.chunkEnd(firstBlock, endBlock, chunkBytes));
+        return shard.read(store, firstBlock, shard.chunkEnd(firstBlock, endBlock, chunkBytes), Buffers::take);
     }
 }

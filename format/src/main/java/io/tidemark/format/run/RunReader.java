@@ -166,7 +166,7 @@ public final class RunReader {
     private ShardReader.Chunk read(Stretch stretch) {
         ShardReader shard = stretch.shard();
         Directory directory = shard.directory();
-        Supplier<ShardReader.Chunk> read = () -> shard.read(store, stretch.from(), stretch.to());
+        Supplier<ShardReader.Chunk> read = () -> shard.read(store, stretch.from(), stretch.to(), byte[]::new);
         if (shard.inMemory()
                 || directory.start(stretch.to()) - directory.start(stretch.from()) > MAX_CACHED_READ_BYTES) {
             return read.get();

@@ -6,6 +6,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks of one shard. It holds the directory, and all the bytes of a small shard. */
@@ -94,12 +95,16 @@ public final class ShardReader {
         return Search.first(from + 1, to, end -> directory.start(end + 1) - directory.start(from) > maxBytes);
     }
 
-    Chunk read(ObjectStore store, int from, int to) {
+    /** @param buffers gives an array of at least the wanted length; not asked if the shard is in memory */
+    Chunk read(ObjectStore store, int from, int to, IntFunction<byte[]> buffers) {
         if (whole != null) {
             return whole;
         }
         int offset = directory.start(from);
-        return checked(new Chunk(store.read(slice.slice(offset, directory.start(to) - offset)), offset, from, to));
+        int length = directory.start(to) - offset;
+        byte[] bytes = buffers.apply(length);
+        store.read(slice.slice(offset, length), null, bytes, 0);
+        return checked(new Chunk(bytes, offset, from, to));
     }
 
     private Chunk checked(Chunk chunk) {

@@ -1,9 +1,9 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Upload;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,10 @@ final class S3Upload extends Upload {
             }
             int count = Math.min(length - done, PART_BYTES - filled);
             if (filled + count > buffer.length) {
-                buffer = Arrays.copyOf(buffer, Math.min(PART_BYTES, Math.max(filled + count, 4 * buffer.length)));
+                byte[] larger = Buffers.take(Math.min(PART_BYTES, Math.max(filled + count, 4 * buffer.length)));
+                System.arraycopy(buffer, 0, larger, 0, filled);
+                Buffers.giveBack(buffer);
+                buffer = larger;
             }
             System.arraycopy(bytes, offset + done, buffer, filled, count);
             filled += count;
@@ -60,6 +63,7 @@ final class S3Upload extends Upload {
     @Override
     public void close() {
         closed = true;
+        Buffers.giveBack(buffer);
         buffer = new byte[0];
         String abandoned = uploadId;
         uploadId = null;

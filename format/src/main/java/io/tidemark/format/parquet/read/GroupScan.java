@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.parquet.footer.Leaf;
@@ -24,6 +25,7 @@ final class GroupScan {
     private final List<Leaf> leaves;
     private final List<Page> pages;
     private final Deque<Loaded> loaded = new ArrayDeque<>();
+    private List<byte[]> buffers = List.of();
     private int nextGroup;
 
     GroupScan(OpenFile file, Projection projection) {
@@ -68,6 +70,12 @@ final class GroupScan {
         }
     }
 
+    /** Spoils the streams that have been opened, and lets others use their memory. */
+    void release() {
+        buffers.forEach(Buffers::giveBack);
+        buffers = List.of();
+    }
+
     private void loadAhead() {
         List<Group> groups = file.footer().groups();
         RangeReads reads = new RangeReads(file.stored());
@@ -89,7 +97,8 @@ final class GroupScan {
                             .map(chunk -> firstWindow(reads, chunk, share))
                             .toList()));
         }
-        reads.read(file.scheduler(), 0);
+        release();
+        buffers = reads.read(file.scheduler(), 0, Buffers::take);
         loaded.addAll(batch);
         nextGroup += batch.size();
     }

@@ -44,6 +44,7 @@ public final class KeyScan {
                 left -= rows;
             }
         }
+        groups.release();
     }
 
     private KeyBatch join(int rows) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Byte ranges of one file that are wanted together. Near ones share a request, and requests go out in parallel. */
@@ -46,13 +47,20 @@ final class RangeReads {
 
     /** @param maxGapBytes how many unwanted bytes are worth reading to save a request */
     void read(Scheduler scheduler, int maxGapBytes) {
-        scheduler.map(requests(maxGapBytes), PARALLEL_REQUESTS, request -> {
-            byte[] bytes = file.read(request.start(), request.end());
+        read(scheduler, maxGapBytes, byte[]::new);
+    }
+
+    /** Reads into arrays of at least the wanted length, and returns them. */
+    List<byte[]> read(Scheduler scheduler, int maxGapBytes, IntFunction<byte[]> buffers) {
+        return scheduler.map(requests(maxGapBytes), PARALLEL_REQUESTS, request -> {
+            int length = Math.toIntExact(request.end() - request.start());
+            byte[] bytes = buffers.apply(length);
+            file.read(request.start(), bytes, 0, length);
             for (Range range : request.ranges()) {
                 range.bytes =
                         ByteBuffer.wrap(bytes, (int) (range.start - request.start()), (int) (range.end - range.start));
             }
-            return request;
+            return bytes;
         });
     }
 
