@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** One running node: a store, the engine's server or worker or both, and HTTP in front of them. */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final int HEAP_SHARE_OF_REQUESTS = 5;
+    private static final int HEAP_SHARE_OF_REQUESTS = 8;
 
     /** What to stop, the last started first. */
     private final Deque<Runnable> stops = new ArrayDeque<>();

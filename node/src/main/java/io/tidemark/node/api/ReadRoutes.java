@@ -27,9 +27,6 @@ import java.util.function.Function;
 
 /** Scans, lookups, and the check of one against the other. */
 record ReadRoutes(Server server) {
-    private static final long SCAN_MEMORY = 128L << 20;
-    private static final int MEMORY_PER_STORED_BYTE = 8;
-    private static final long COUNT_MEMORY = 16L << 20;
 
     List<Route> routes() {
         return List.of(
@@ -46,7 +43,7 @@ record ReadRoutes(Server server) {
                 exchange.query("columns").map(names -> List.of(names.split(",", -1))),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
-        reserveForWholeTable(exchange);
+        ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
         try (Answer answer = read(exchange, reader -> reader.scan(options))) {
             reply.send(answer, false, false);
         }
@@ -75,12 +72,13 @@ record ReadRoutes(Server server) {
             throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");
         }
 
+        ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition = columns -> Conditions.parse(request, columns);
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
             }
-            exchange.reserveMemory(COUNT_MEMORY);
+            ReadMemory.reserveCount(exchange);
             Count count = read(exchange, reader -> reader.count(Paths.index(exchange), condition, options));
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
@@ -97,13 +95,8 @@ record ReadRoutes(Server server) {
 
     private Verification verify(Exchange exchange) {
         Long at = exchange.fields("at").integer("at", 0).orElse(null);
-        reserveForWholeTable(exchange);
+        ReadMemory.reserveVerify(exchange, server.table(Paths.table(exchange)));
         return read(exchange, reader -> reader.verify(Paths.index(exchange), at));
-    }
-
-    private void reserveForWholeTable(Exchange exchange) {
-        long storedBytes = server.table(Paths.table(exchange)).files().stored().bytes();
-        exchange.reserveMemory(Math.min(SCAN_MEMORY, storedBytes * MEMORY_PER_STORED_BYTE));
     }
 
     private <T> T read(Exchange exchange, Function<TableReader, T> question) {

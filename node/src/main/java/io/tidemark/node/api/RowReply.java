@@ -19,11 +19,6 @@ final class RowReply {
     /** How long a lookup's rows may wait for more to share their packet. */
     private static final long HOLD_NANOS = Duration.ofMillis(20).toNanos();
 
-    private static final int SMALL_ANSWER_ROWS = 1024;
-    private static final int SMALL_ANSWER_BYTES = 128 << 10;
-    /** A lookup reads further ahead as its answer grows, up to about this much. */
-    private static final long LARGE_ANSWER_MEMORY = 48L << 20;
-
     private final Exchange exchange;
     private final MediaType format;
     private final CsvOptions csv;
@@ -48,8 +43,8 @@ final class RowReply {
         Object[] row = answer.hasNext() ? answer.next() : null;
         for (long rows = 1; row != null; rows++) {
             output.write(row);
-            if (lookup && (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() > SMALL_ANSWER_BYTES)) {
-                exchange.reserveMemory(LARGE_ANSWER_MEMORY);
+            if (lookup) {
+                ReadMemory.followAnswer(exchange, rows);
             }
             row = answer.hasNext() ? answer.next() : null;
             if (lookup && row != null && System.nanoTime() - heldSince > HOLD_NANOS) {

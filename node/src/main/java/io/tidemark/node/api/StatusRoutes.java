@@ -32,6 +32,12 @@ record StatusRoutes(Server server, HttpTransport transport, Scheduler scheduler,
     private static final String PAGE_POLICY =
             "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+    private record Build(String index, long start, long end) {
+        boolean includes(Sample sample) {
+            return start <= sample.timeMillis() && sample.timeMillis() < end;
+        }
+    }
+
     List<Route> routes() {
         return List.of(
                 file("/", "index.html", "text/html"),
@@ -83,21 +89,33 @@ record StatusRoutes(Server server, HttpTransport transport, Scheduler scheduler,
                 .collect(Collectors.groupingBy(
                         sample -> sample.timeMillis() / STEP_MILLIS * STEP_MILLIS, TreeMap::new, Collectors.toList()))
                 .forEach((time, samples) -> points.add(summary(samples).put("time_ms", time)));
-        ArrayNode builds = view.putArray("builds");
+        List<Build> builds = builds(table, now);
+        ArrayNode views = view.putArray("builds");
+        for (Build build : builds) {
+            List<Sample> before = latencies.between(table.name(), build.start() - WINDOW_MILLIS, build.start()).stream()
+                    .filter(sample -> builds.stream().noneMatch(other -> other.includes(sample)))
+                    .toList();
+            views.addObject()
+                    .put("index", build.index())
+                    .put("start_ms", build.start())
+                    .put("end_ms", build.end())
+                    .<ObjectNode>set("before", summary(before))
+                    .set("during", summary(latencies.between(table.name(), build.start(), build.end())));
+        }
+        return view;
+    }
+
+    /** Leaves out those that ended before the oldest retained event. */
+    private static List<Build> builds(TableState table, long now) {
+        List<Build> builds = new ArrayList<>();
         for (Index index : table.indexes().values()) {
             Event outcome = table.history().get(index.outcome());
             if (index.building() || outcome != null) {
-                long start = index.plan().timeMillis();
-                long end = outcome == null ? now : outcome.timeMillis();
-                ObjectNode build = builds.addObject()
-                        .put("index", index.name())
-                        .put("start_ms", start)
-                        .put("end_ms", end);
-                build.set("before", summary(latencies.between(table.name(), start - WINDOW_MILLIS, start)));
-                build.set("during", summary(latencies.between(table.name(), start, end)));
+                builds.add(new Build(
+                        index.name(), index.plan().timeMillis(), outcome == null ? now : outcome.timeMillis()));
             }
         }
-        return view;
+        return builds;
     }
 
     private static ObjectNode summary(List<Sample> samples) {

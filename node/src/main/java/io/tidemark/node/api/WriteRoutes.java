@@ -63,10 +63,11 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
                 request.optionalTexts("files").orElse(List.of()),
                 request.flag("upsert"));
         Scheduler clock = context.scheduler();
+        long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
         long instant = CurrentTable.call(server, table, () -> server.execute(table, commit));
-        latencies.record(table, clock.nowMillis(), clock.since(startNanos));
+        latencies.record(table, startMillis, clock.since(startNanos));
         return Map.of("instant", instant);
     }
 

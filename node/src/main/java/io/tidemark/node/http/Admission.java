@@ -3,7 +3,9 @@ package io.tidemark.node.http;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -16,13 +18,12 @@ final class Admission {
     private static final long FREE_BYTES = 64 << 10;
 
     private final Map<Lane, Semaphore> places = new EnumMap<>(Lane.class);
-    private final MemoryBudget bodies;
-    private final MemoryBudget reads;
+    private final List<MemoryBudget> budgets;
 
-    /** Bodies and large reads each get this much, so that neither starves the other. */
-    Admission(long budgetBytes) {
-        bodies = new MemoryBudget(budgetBytes);
-        reads = new MemoryBudget(budgetBytes);
+    Admission(long bytesPerPool) {
+        budgets = Arrays.stream(Pool.values())
+                .map(_ -> new MemoryBudget(bytesPerPool))
+                .toList();
         for (Lane lane : Lane.values()) {
             places.put(lane, new Semaphore(lane.maxConcurrent()));
         }
@@ -45,44 +46,37 @@ final class Admission {
     final class Ticket implements AutoCloseable {
         private final Lane lane;
         private final Semaphore place;
-        private final MemoryBudget.Claim body = bodies.newClaim();
-        private final MemoryBudget.Claim read = reads.newClaim();
+        private final List<MemoryBudget.Claim> claims =
+                budgets.stream().map(MemoryBudget::newClaim).toList();
 
         private Ticket(Lane lane, Semaphore place) {
             this.lane = lane;
             this.place = place;
         }
 
-        void checkBodySize(long bytes) {
+        /** Makes room for a body of at least this size. */
+        void allowBody(long bytes) {
             if (bytes > lane.maxBodyBytes()) {
                 throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes()
                         + " bytes. Split it into several requests.");
             }
+
+            reserve(Pool.BODIES, lane.memoryFor(bytes), PATIENCE);
         }
 
-        /** Makes room for a body of at least this size. */
-        void allowBody(long bytes) {
-            checkBodySize(bytes);
-            long memory = lane.memoryFor(bytes);
-            if (memory > FREE_BYTES && !body.growTo(memory, PATIENCE)) {
-                throw overloaded("other requests' bodies hold its memory");
+        void reserve(Pool pool, long bytes, Duration patience) {
+            if (bytes > FREE_BYTES && !claims.get(pool.ordinal()).growTo(bytes, patience)) {
+                throw overloaded("other large requests hold its memory");
             }
         }
 
-        void allowRead(long memory, Duration patience) {
-            if (memory > FREE_BYTES && !read.growTo(memory, patience)) {
-                throw overloaded("other large reads hold its memory");
-            }
-        }
-
-        void releaseMemory() {
-            body.release();
-            read.release();
+        void release(Pool pool) {
+            claims.get(pool.ordinal()).release();
         }
 
         @Override
         public void close() {
-            releaseMemory();
+            claims.forEach(MemoryBudget.Claim::release);
             place.release();
         }
     }

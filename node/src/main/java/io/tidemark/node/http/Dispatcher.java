@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -50,7 +51,8 @@ final class Dispatcher extends Handler.Abstract {
     }
 
     @Override
-    public boolean handle(Request request, Response response, Callback callback) {
+    public boolean handle(Request request, Response response, Callback done) {
+        Callback callback = Callback.from(() -> finish(request, done), done::failed);
         String name = "none";
         Function<TidemarkException, byte[]> errorBody = Json::error;
         try {
@@ -76,6 +78,17 @@ final class Dispatcher extends Handler.Abstract {
         return true;
     }
 
+    /** Many clients read no reply until they have sent everything, and would see a reset if the rest went unread. */
+    private static void finish(Request request, Callback done) {
+        boolean neverSent =
+                request.getHeaders().contains(HttpHeader.EXPECT) && Request.getContentBytesRead(request) == 0;
+        if (neverSent) {
+            done.succeeded();
+        } else {
+            Content.Source.consumeAll(request, Callback.from(done::succeeded));
+        }
+    }
+
     private RouteTable routes() {
         return Optional.ofNullable(routes).orElseThrow(() -> ErrorCode.UNAVAILABLE.error("This node is starting"));
     }
@@ -92,12 +105,10 @@ final class Dispatcher extends Handler.Abstract {
                 checkQuery(route, exchange);
                 route.action().handle(exchange);
             } catch (RuntimeException e) {
-                if (body.failure().isEmpty()) {
-                    body.discardRest();
-                }
+
                 throw body.failure().isPresent() ? body.failure().get() : e;
             }
-            body.discardRest();
+
             reply.complete();
         }
     }

@@ -111,9 +111,13 @@ public final class Exchange {
         return new Fields(Json.parse(bodyBytes()), List.of(known));
     }
 
-    /** Claims the heap that a large read will take, until the request ends. Throws {@code unavailable} if there is none. */
-    public void reserveMemory(long bytes) {
-        ticket.allowRead(bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
+    /** Claims heap until the request ends. Throws {@code unavailable} if there is none. */
+    public void reserveMemory(Pool pool, long bytes) {
+        ticket.reserve(pool, bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
+    }
+
+    public void releaseMemory(Pool pool) {
+        ticket.release(pool);
     }
 
     public long bytesStreamed() {

@@ -47,7 +47,7 @@ final class Failures {
         String what = request.getMethod() + " " + request.getHttpURI().getPath();
         if (error.code() == ErrorCode.INTERNAL) {
             LOG.error("{} failed", what, error);
-        } else if (error.code() == ErrorCode.DAMAGED || response.isCommitted()) {
+        } else if (error.code() == ErrorCode.DAMAGED || (response.isCommitted() && !clientLeft(error))) {
             LOG.warn("{} failed: {}", what, error.getMessage());
         }
         if (response.isCommitted()) {
@@ -74,6 +74,10 @@ final class Failures {
         String message = "Cannot take the request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
         send(response, Json.error(code.error(message)), callback);
         return true;
+    }
+
+    private static boolean clientLeft(Throwable failure) {
+        return failure instanceof EofException || (failure.getCause() != null && clientLeft(failure.getCause()));
     }
 
     private static void send(Response response, byte[] body, Callback callback) {

@@ -31,7 +31,7 @@ public final class HttpServer implements AutoCloseable {
     private final ServerConnector connector;
     private final Dispatcher dispatcher;
 
-    /** Starts to listen. Requests' bodies may take {@code memoryBudgetBytes} of the heap, and large reads as much again. */
+    /** Starts to listen. Each {@link Pool} gets {@code memoryBudgetBytes} of the heap. */
     public HttpServer(InetSocketAddress address, Security security, long memoryBudgetBytes, MeterRegistry metrics) {
         if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()

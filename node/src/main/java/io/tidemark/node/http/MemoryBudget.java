@@ -40,8 +40,10 @@ final class MemoryBudget {
         }
 
         void release() {
-            freeKib.release(heldKib);
-            heldKib = 0;
+            if (heldKib > 0) {
+                freeKib.release(heldKib);
+                heldKib = 0;
+            }
         }
     }
 }

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's body, counted against its limits as it arrives, because a chunked one states no size. */
 final class RequestBody extends InputStream {
-    private static final int SKIP_BYTES = 1 << 20;
-
     private final InputStream source;
     private final Admission.Ticket ticket;
     private long bytesRead;
@@ -42,19 +40,6 @@ final class RequestBody extends InputStream {
             }
         }
         throw failure;
-    }
-
-    /** Many clients read no reply until they have sent everything, and would see a reset in place of it. */
-    void discardRest() {
-        ticket.releaseMemory();
-        try {
-            while (source.read() >= 0) {
-                bytesRead += 1 + source.skip(SKIP_BYTES);
-                ticket.checkBodySize(bytesRead);
-            }
-        } catch (IOException gone) {
-            // The reply will fail in its turn.
-        }
     }
 
     /** Why reading stopped. Parsers may report it as bad input of their own kind. */

@@ -667,6 +667,7 @@ components:
         peak_memory_bytes: {$ref: "#/components/schemas/Long"}
         heap_used_bytes: {$ref: "#/components/schemas/Long"}
         cache_bytes: {$ref: "#/components/schemas/Long"}
+        backfill_rows: {$ref: "#/components/schemas/Long"}
         store:
           type: object
           additionalProperties: false

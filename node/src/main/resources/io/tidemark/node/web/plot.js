@@ -7,7 +7,7 @@ import { clock, fill, millis, note } from "./view.js";
 
 const WIDTH = 620;
 const HEIGHT = 220;
-const LEFT = 52;
+const LEFT = 62;
 const TOP = 8;
 const BOTTOM = HEIGHT - 22;
 const LEAST_SPAN_MS = 30_000;
@@ -32,15 +32,14 @@ export function plot({ now_ms: now, points, builds }) {
     return note("No commit has come through this server in the last ten minutes.");
   }
   const start = Math.min(points[0].time_ms, now - LEAST_SPAN_MS);
-  const highest = Math.max(1, ...points.map((point) => point.p99_ms));
-  const step = 10 ** Math.floor(Math.log10(highest));
-  const top = Math.ceil(highest / step) * step;
+  // A logarithmic scale from 1 ms, so that one slow commit does not flatten the rest.
+  const decades = Math.ceil(Math.log10(Math.max(10, ...points.map((point) => point.p99_ms))));
   /** @type {(time: number) => number} */
   const x = (time) => LEFT + ((WIDTH - LEFT) * Math.max(0, time - start)) / (now - start);
   /** @type {(value: number) => number} */
-  const y = (value) => BOTTOM - ((BOTTOM - TOP) * value) / top;
+  const y = (value) => BOTTOM - ((BOTTOM - TOP) * Math.log10(Math.max(1, value))) / decades;
 
-  const scale = [0, top / 2, top].flatMap((value) => [
+  const scale = Array.from({ length: decades + 1 }, (_, power) => 10 ** power).flatMap((value) => [
     shape("line", { class: "grid", x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) }),
     shape("text", { x: LEFT - 6, y: y(value) + 4, "text-anchor": "end" }, `${value} ms`),
   ]);

@@ -75,7 +75,7 @@ class HttpServerTest {
                 }),
                 Route.json("POST", "/scan", Lane.SCAN, _ -> hold()),
                 Route.json("POST", "/large", Lane.LOOKUP, exchange -> {
-                    exchange.reserveMemory(10L * MEMORY_BUDGET);
+                    exchange.reserveMemory(Pool.LARGE_READS, 10L * MEMORY_BUDGET);
                     return hold();
                 }),
                 Route.json("POST", "/upload", Lane.UPLOAD, _ -> hold()),
@@ -156,7 +156,13 @@ class HttpServerTest {
 
     @Test
     void aClientThatIsStillSendingGetsTheError() throws Exception {
-        assertError(post("/reject", "x".repeat(40 * MIB)), 400, "invalid");
+        String length = "Content-Length: " + 40 * MIB;
+        assertThat(raw(new byte[40 * MIB], "POST /reject HTTP/1.1", "Host: localhost", length))
+                .contains(" 400 ");
+        assertThat(raw(new byte[40 * MIB], "POST /echo/a HTTP/1.1", "Host: localhost", length))
+                .contains(" 413 ");
+        assertThat(raw("POST /echo/a HTTP/1.1", "Host: localhost", length, "Expect: 100-continue"))
+                .startsWith("HTTP/1.1 413 ");
     }
 
     @Test
@@ -256,9 +262,14 @@ class HttpServerTest {
 
     /** For what a well-behaved client will not send. */
     private String raw(String... lines) throws IOException {
+        return raw(new byte[0], lines);
+    }
+
+    private String raw(byte[] body, String... lines) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
             String head = String.join("\r\n", lines) + "\r\nConnection: close\r\n\r\n";
             socket.getOutputStream().write(head.getBytes(StandardCharsets.ISO_8859_1));
+            socket.getOutputStream().write(body);
             return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
         }
     }

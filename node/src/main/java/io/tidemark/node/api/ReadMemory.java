@@ -1,0 +1,62 @@
+package io.tidemark.node.api;
+
+import io.tidemark.format.text.MediaType;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Pool;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.TableState;
+
+/** Claims heap for reads. The figures are estimates from how far the engine reads ahead. */
+final class ReadMemory {
+    private static final long MIB = 1 << 20;
+    private static final int FEW_VALUES = 16;
+    private static final long SEARCH_BYTES = 20 * MIB;
+    private static final long COUNT_BYTES = 32 * MIB;
+    private static final int SMALL_ANSWER_ROWS = 1024;
+    private static final int SMALL_ANSWER_BYTES = 128 << 10;
+    private static final long LARGE_ANSWER_BYTES = 48 * MIB;
+    private static final long MOST_SCAN_BYTES = 160 * MIB;
+    private static final long ROW_GROUP_BYTES = 96 * MIB;
+    /** Several files at once, and their pages decoded. */
+    private static final int SCAN_BYTES_PER_FILE_BYTE = 8;
+
+    private ReadMemory() {}
+
+    /** A lookup of a few values claims nothing, so that it never waits. */
+    static void reserveSearch(Exchange exchange, Fields request) {
+        boolean few = request.value("equals").isPresent()
+                || request.value("in")
+                        .filter(values -> values.size() <= FEW_VALUES)
+                        .isPresent();
+        if (!few) {
+            exchange.reserveMemory(Pool.SEARCHES, SEARCH_BYTES);
+        }
+    }
+
+    static void reserveCount(Exchange exchange) {
+        exchange.reserveMemory(Pool.SEARCHES, COUNT_BYTES);
+    }
+
+    /** A lookup reads further ahead as its answer grows. */
+    static void followAnswer(Exchange exchange, long rows) {
+        if (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() > SMALL_ANSWER_BYTES) {
+            exchange.reserveMemory(Pool.LARGE_READS, LARGE_ANSWER_BYTES);
+            exchange.releaseMemory(Pool.SEARCHES);
+        }
+    }
+
+    static void reserveScan(Exchange exchange, TableState table, MediaType format) {
+        FileSet.Totals stored = table.files().stored();
+        long reading =
+                Math.min(MOST_SCAN_BYTES, SCAN_BYTES_PER_FILE_BYTE * stored.bytes() / Math.max(1, stored.files()));
+        long writing = format == MediaType.PARQUET ? Math.min(ROW_GROUP_BYTES, 2 * stored.bytes()) : 0;
+        exchange.reserveMemory(Pool.LARGE_READS, reading + writing);
+    }
+
+    static void reserveVerify(Exchange exchange, TableState table) {
+        exchange.reserveMemory(
+                Pool.LARGE_READS,
+                Math.min(MOST_SCAN_BYTES, table.files().stored().bytes()));
+    }
+}
