@@ -3,7 +3,7 @@ package io.tidemark.simulation.mutation;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Each rule that exactness rests on, and how to take it out. Where two guards keep a rule, both go. */
+/** Each rule that exactness rests on, and how to take it out.  */
 final class Mutations {
     /** Lets rounds of settling and compaction overlap, which they never do in the product. */
     private static final Edit OVERLAPPING_ROUNDS =
@@ -65,11 +65,11 @@ final class Mutations {
                             "new VectorRef(pack.add(united), united.size())",
                             "new VectorRef(pack.add(superseded.get(id)), superseded.get(id).size())")),
             new Mutation(
-                    "settle-snapshot",
-                    "A settling round advances only the files in its snapshot",
-                    "Advance every file, and let rounds overlap",
-                    new Edit("Tail", "file.id() < settledFileIds &&", ""),
-                    OVERLAPPING_ROUNDS),
+                            "settle-snapshot",
+                            "A settling round advances only the files in its snapshot",
+                            "Let rounds overlap; advance every file",
+                            new Edit("Tail", "file.id() < settledFileIds &&", ""))
+                    .after(OVERLAPPING_ROUNDS),
             new Mutation(
                     "settle-removed",
                     "That snapshot includes removed but retained files",
@@ -93,23 +93,23 @@ final class Mutations {
                             "DataFile.NOT_REMOVED, settledThrough,",
                             "DataFile.NOT_REMOVED, draft.instant,")),
             new Mutation(
-                    "compaction-inputs",
-                    "Compaction commits only if its inputs are still in the table",
-                    "Don't check, and let rounds overlap",
-                    new Edit("Compacted", "input != null && !input.removed()", "input != null"),
-                    OVERLAPPING_ROUNDS));
+                            "compaction-inputs",
+                            "Compaction commits only if its inputs are still in the table",
+                            "Let rounds overlap; don't check",
+                            new Edit("Compacted", "input != null && !input.removed()", "input != null"))
+                    .after(OVERLAPPING_ROUNDS));
 
     private static final List<Mutation> INDEXES = List.of(
             new Mutation(
-                    "duplicates",
-                    "A file that is indexed twice gives each row once",
-                    "Neither mask the second run nor deduplicate by address",
-                    new Edit("FilesCovered", "run.retaining(coverage.debt()::contains)", "run"),
-                    new Edit(
-                            "FilesCovered",
-                            ".anyMatch(state.index(index).coverage().debt()::contains)",
-                            ".anyMatch(id -> state.index(index).maintained())"),
-                    new Edit("AddressWindow", "inTable && address != previous", "inTable")),
+                            "duplicates",
+                            "A file that is indexed twice gives each row once",
+                            "Don't deduplicate by address; don't mask a file in its second run",
+                            new Edit("FilesCovered", "run.retaining(coverage.debt()::contains)", "run"),
+                            new Edit(
+                                    "FilesCovered",
+                                    ".anyMatch(state.index(index).coverage().debt()::contains)",
+                                    ".anyMatch(id -> state.index(index).maintained())"))
+                    .after(new Edit("AddressWindow", "inTable && address != previous", "inTable")),
             new Mutation(
                     "merge-retained",
                     "A merge drops entries only of files that no retained instant needs",
@@ -167,13 +167,15 @@ final class Mutations {
                     "Treat uncommitted work as garbage",
                     new Edit("Garbage", "&& !state.pinned(pin.getAsLong())", "")),
             new Mutation(
-                    "ended-pin",
-                    "Work whose pin has ended cannot commit",
-                    "Don't check the pin, and don't withdraw a failed job's tasks",
-                    new Edit("Compacted", "settledThrough >= Checks.pin(state, pin).settledThrough()", "true"),
-                    new Edit("VectorsGrown", "Checks.pin(state, pin);", ""),
-                    new Edit("FilesCovered", "Checks.pin(state, pin);", ""),
-                    new Edit("Job", "left.forEach(task -> task.cancel(false));", "")),
+                            "ended-pin",
+                            "Work whose pin has ended cannot commit",
+                            "Let jobs fail at once and leave their tasks running; don't check the pin",
+                            new Edit("Compacted", "settledThrough >= Checks.pin(state, pin).settledThrough()", "true"),
+                            new Edit("VectorsGrown", "Checks.pin(state, pin);", ""),
+                            new Edit("FilesCovered", "Checks.pin(state, pin);", ""))
+                    .after(
+                            new Edit("Job", "left.forEach(task -> task.cancel(false));", ""),
+                            new Edit("TaskBoard", "++ticket.failures < MAX_FAILURES", "false")),
             new Mutation(
                     "void-first",
                     "An upload is deleted only after a record has made its commit impossible",

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true)
 public final class MutationsCommand implements Callable<Integer> {
     private static final int THREADS_PER_MUTATION = 4;
+    private static final int CONTROL_SEEDS = 300;
     private static final int MOST_SYMPTOM_CHARACTERS = 110;
     private static final Pattern FAILURE = Pattern.compile("Seed ([0-9]+) failed: (.*)");
 
@@ -72,23 +73,25 @@ public final class MutationsCommand implements Callable<Integer> {
     }
 
     private Finding tryOut(Mutation mutation) {
-        Path checkout = Path.of(System.getProperty("tidemark.home", "."));
-        // A folder for each set of edits, so that no class of an earlier patch is left in it.
-        Path patch = checkout.resolve("simulation/target/mutations")
-                .resolve(mutation.name() + "-"
-                        + Integer.toHexString(mutation.edits().hashCode()));
         try {
-            PatchedBuild.compile(checkout, mutation.edits(), patch);
-            String output = ChildSimulation.run(
-                    List.of(patch), "--seeds", seeds, "--threads", Math.clamp(threads, 1, THREADS_PER_MUTATION));
+            String output = simulate(mutation.name(), mutation.allEdits(), 1, seeds);
             Matcher failure = FAILURE.matcher(output);
             if (!failure.find()) {
                 return new Finding(
                         mutation, false, "NONE", output.lines().findFirst().orElse(""));
             }
             String seed = failure.group(1);
-            if (!ChildSimulation.run(List.of(), "--first", seed, "--seeds", 1).contains(" 0 failed")) {
-                return new Finding(mutation, false, seed, "IT FAILS WITHOUT THE MUTATION TOO");
+            String control = mutation.groundwork().isEmpty()
+                    ? simulate(mutation.name(), List.of(), Long.parseLong(seed), 1)
+                    : simulate(
+                            mutation.name(), mutation.groundwork(), 1, Math.max(CONTROL_SEEDS, Long.parseLong(seed)));
+            if (!control.contains(" 0 failed")) {
+                return new Finding(
+                        mutation,
+                        false,
+                        seed,
+                        "FAILS WITH THE RULE TOO: "
+                                + control.lines().findFirst().orElse(""));
             }
             String symptom =
                     failure.group(2).replaceAll("\\S*/|io\\.tidemark\\.\\w+\\.|(?<=[0-9a-f]{4})[0-9a-f]{28}", "");
@@ -97,5 +100,23 @@ public final class MutationsCommand implements Callable<Integer> {
         } catch (IOException | IllegalArgumentException e) {
             return new Finding(mutation, false, "NOT RUN", String.valueOf(e.getMessage()));
         }
+    }
+
+    private String simulate(String name, List<Edit> edits, long first, long count) throws IOException {
+        Path checkout = Path.of(System.getProperty("tidemark.home", "."));
+        // A folder for each set of edits, so that no class of another patch is left in it.
+        Path patch =
+                checkout.resolve("simulation/target/mutations/" + name + "-" + Integer.toHexString(edits.hashCode()));
+        if (!edits.isEmpty()) {
+            PatchedBuild.compile(checkout, edits, patch);
+        }
+        return ChildSimulation.run(
+                List.of(patch),
+                "--first",
+                first,
+                "--seeds",
+                count,
+                "--threads",
+                Math.clamp(threads, 1, THREADS_PER_MUTATION));
     }
 }
