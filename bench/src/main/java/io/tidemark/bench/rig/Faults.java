@@ -10,13 +10,18 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Kills and restarts the nodes of a local cluster, by name. */
 public final class Faults {
     private final LocalCluster cluster;
     private final Scheduler scheduler;
+    private final Map<String, CompletableFuture<?>> restarts = new HashMap<>();
 
     Faults(LocalCluster cluster, Scheduler scheduler) {
         this.cluster = cluster;
@@ -63,11 +68,21 @@ public final class Faults {
     }
 
     public void kill(List<String> names) {
+        awaitRestarts(names);
         atOnce(names, cluster::kill);
     }
 
     public void restart(List<String> names) {
-        atOnce(names, cluster::restart);
+        beginRestart(names);
+        awaitRestarts(names);
+    }
+
+    public void beginRestart(List<String> names) {
+        names.forEach(name -> restarts.put(name, scheduler.start(() -> cluster.restart(name))));
+    }
+
+    public void awaitRestarts(List<String> names) {
+        names.stream().map(restarts::remove).filter(Objects::nonNull).forEach(scheduler::await);
     }
 
     public void restartServersInTurn() {

@@ -24,6 +24,7 @@ public final class Rig implements AutoCloseable {
     private final Console console;
     private final SystemScheduler scheduler = new SystemScheduler();
     private final @Nullable LocalSetup local;
+    private final @Nullable Faults faults;
     private final List<URI> servers;
     private final List<URI> workers;
     private final NodeStats stats = new NodeStats();
@@ -42,6 +43,7 @@ public final class Rig implements AutoCloseable {
                 ? new LocalSetup(
                         options, "tidemark-bench-" + scheduler.uniqueName().substring(0, 8))
                 : null;
+        this.faults = local == null ? null : new Faults(local.cluster(), scheduler);
         this.servers = local == null ? options.urls : urls(local.cluster().servers());
         this.workers = local == null ? options.workerUrls : urls(local.cluster().workers());
         if (local != null) {
@@ -103,10 +105,10 @@ public final class Rig implements AutoCloseable {
     }
 
     public Faults faults() {
-        if (local == null) {
+        if (faults == null) {
             throw ErrorCode.INVALID.error("Cannot kill or restart the nodes of a cluster that was given by --url");
         }
-        return new Faults(local.cluster(), scheduler);
+        return faults;
     }
 
     /** The cores of servers and workers together. */

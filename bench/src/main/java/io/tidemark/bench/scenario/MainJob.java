@@ -77,6 +77,7 @@ public record MainJob(
                 .toList();
         IndexBuild.Result build = building.awaitReady();
         int commitsDuringBuild = trial.ledger().size() - commitsBefore;
+        killings.forEach(killing -> rig.faults().awaitRestarts(killing.nodes()));
 
         List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
         trial.drain(BOTH);
@@ -119,7 +120,8 @@ public record MainJob(
                 .console()
                 .say("Killed %s at %d%%", nodes, 100 * before / Math.max(1, IndexBuild.sum(status, "rows_total")));
         trial.idle(OUTAGE);
-        faults.restart(nodes);
+        // The job does not wait for a slow start, or the build could pass the next kill meanwhile.
+        faults.beginRestart(nodes);
         long after = IndexBuild.sum(build.status(), "rows_done");
         if (after < before) {
             trial.judge().fault("Killing " + nodes + " set the build back from " + before + " to " + after + " rows");
