@@ -6,6 +6,10 @@ import io.tidemark.store.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,14 +18,23 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
-/** Holds one part in memory. An object that fits in it is a single put, and a larger one a multipart upload. */
+/**
+ * An object that fits in one part is a single put. A larger one is a multipart upload, whose parts go out in the
+ * background, a few at a time: one connection is slower than the writer.
+ */
 final class S3Upload extends Upload {
     static final int PART_BYTES = 16 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
+    private static final int PARTS_IN_FLIGHT = 3;
+    private static final Executor SENDERS = Executors.newCachedThreadPool(work -> {
+        Thread thread = new Thread(work, "tidemark-upload");
+        thread.setDaemon(true);
+        return thread;
+    });
 
     private final S3Client client;
     private final S3Address object;
-    private final List<CompletedPart> parts = new ArrayList<>();
+    private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
     private byte[] buffer = new byte[0];
     private int filled;
     private @Nullable String uploadId;
@@ -42,7 +55,10 @@ final class S3Upload extends Upload {
             }
             int count = Math.min(length - done, PART_BYTES - filled);
             if (filled + count > buffer.length) {
-                byte[] larger = Buffers.take(Math.min(PART_BYTES, Math.max(filled + count, 4 * buffer.length)));
+                byte[] larger = Buffers.take(
+                        parts.isEmpty()
+                                ? Math.min(PART_BYTES, Math.max(filled + count, 4 * buffer.length))
+                                : PART_BYTES);
                 System.arraycopy(buffer, 0, larger, 0, filled);
                 Buffers.giveBack(buffer);
                 buffer = larger;
@@ -68,6 +84,8 @@ final class S3Upload extends Upload {
         String abandoned = uploadId;
         uploadId = null;
         if (abandoned != null) {
+            // A part that lands after the abort would stay in the store.
+            parts.forEach(part -> part.handle((sent, failure) -> true).join());
             try {
                 client.abortMultipartUpload(
                         abort -> abort.bucket(object.bucket()).key(object.key()).uploadId(abandoned));
@@ -84,31 +102,50 @@ final class S3Upload extends Upload {
                             .checksumAlgorithm(ChecksumAlgorithm.CRC32_C))
                     .uploadId();
         }
-        Payload payload = new Payload(buffer, filled);
-        String checksum = payload.crc32c();
+        if (parts.size() >= PARTS_IN_FLIGHT) {
+            await(parts.get(parts.size() - PARTS_IN_FLIGHT));
+        }
+        String id = uploadId;
         int number = parts.size() + 1;
+        Payload payload = new Payload(buffer, filled);
+        buffer = new byte[0];
+        filled = 0;
+        parts.add(CompletableFuture.supplyAsync(() -> send(id, number, payload), SENDERS));
+    }
+
+    private CompletedPart send(String id, int number, Payload payload) {
+        String checksum = payload.crc32c();
         String etag = client.uploadPart(
                         part -> part.bucket(object.bucket())
                                 .key(object.key())
-                                .uploadId(uploadId)
+                                .uploadId(id)
                                 .partNumber(number)
                                 .checksumCRC32C(checksum),
                         payload.body())
                 .eTag();
-        parts.add(CompletedPart.builder()
+        Buffers.giveBack(payload.bytes());
+        return CompletedPart.builder()
                 .partNumber(number)
                 .eTag(etag)
                 .checksumCRC32C(checksum)
-                .build());
-        filled = 0;
+                .build();
+    }
+
+    private static CompletedPart await(CompletableFuture<CompletedPart> part) {
+        try {
+            return part.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     private void complete() {
         sendPart();
+        List<CompletedPart> sent = parts.stream().map(S3Upload::await).toList();
         client.completeMultipartUpload(complete -> complete.bucket(object.bucket())
                 .key(object.key())
                 .uploadId(uploadId)
-                .multipartUpload(upload -> upload.parts(parts)));
+                .multipartUpload(upload -> upload.parts(sent)));
         uploadId = null;
     }
 
