@@ -61,6 +61,9 @@ final class AppendBench implements Callable<Integer> {
     @Option(names = "--key", description = "none or shipment. The JDBC catalog never upserts.")
     private TableShape.Key key = TableShape.Key.NONE;
 
+    @Option(names = "--warehouse", description = "The writers' catalog option. With manifests, every load writes them.")
+    private String warehouse = "default";
+
     @Option(names = "--seed")
     private long seed = 1;
 
@@ -89,7 +92,9 @@ final class AppendBench implements Callable<Integer> {
                 .build());
         try (TidemarkClient client = InteropBench.connect(cluster)) {
             List<String> urls = cluster.serverUrls();
-            AppendLoad load = start(workload, writer -> StockClients.connect(urls.get(writer % urls.size()), Map.of()));
+            AppendLoad load = start(
+                    workload,
+                    writer -> StockClients.connect(urls.get(writer % urls.size()), Map.of("warehouse", warehouse)));
             load.awaitFinished(commits / 2);
             long startNanos = System.nanoTime();
             Index index = client.table(TABLE.name()).createIndex(IndexDefinition.of("by_id", "shipment_id"));

@@ -129,6 +129,11 @@ class JavaReadTest {
                 .toList();
         own.commit("load", parts).instantOrThrow();
         writer.delete("delete", List.of(new Object[] {3}, new Object[] {1199})).instantOrThrow();
+        try (RESTCatalog writers = StockClients.connect(
+                cluster.url(1), Map.of("warehouse", "writers", "header.X-Client-Version", "Apache Iceberg 1.6.1"))) {
+            assertThat(writers.loadTable(name("large")).currentSnapshot().manifestListLocation())
+                    .endsWith("planned-on-the-server.avro");
+        }
         Table table = planned.loadTable(name("large"));
         table.newAppend()
                 .appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {550, "new", 2L})))

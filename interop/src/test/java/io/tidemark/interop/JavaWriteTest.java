@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -165,7 +166,7 @@ class JavaWriteTest {
     }
 
     @Test
-    void cleanupDeletesAppendedFilesOnceTheyAreCompactedAndADropDeletesTheRest() {
+    void cleanupDeletesAppendedFilesOnceTheyAreCompactedAndAPurgeDeletesTheRest() {
         Table table = create("cleaned", KEYED);
         table.newAppend()
                 .appendFile(file(table, 1, "a"))
@@ -178,8 +179,35 @@ class JavaWriteTest {
         own.clean(Duration.ZERO);
         assertThat(filesIn(table, "data")).hasSize(1);
         assertThat(cluster.scan("cleaned")).hasSize(2);
-        catalog.dropTable(name("cleaned"));
+        catalog.dropTable(name("cleaned"), true);
         await().until(() -> filesIn(table, "data").isEmpty());
+    }
+
+    @Test
+    void aDropWithoutAPurgeKeepsTheFiles() {
+        Table table = create("kept", Map.of());
+        table.newAppend().appendFile(file(table, 1, "a")).commit();
+        catalog.dropTable(name("kept"), false);
+        // Taking the name again finishes whatever the drop deletes.
+        create("kept", Map.of());
+        assertThat(filesIn(table, "data")).hasSize(1);
+        assertThat(cluster.scan("kept")).isEmpty();
+    }
+
+    @Test
+    void anAbandonedFileIsVoidedBeforeItIsDeleted() {
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("id", "int", false), new ColumnDefinition("v", "string", false));
+        cluster.client.post("/v1/tables", Map.of("name", "abandoned", "columns", columns, "request_seconds", 2));
+        Table table = catalog.loadTable(name("abandoned"));
+        table.newAppend().appendFile(file(table, 1, "committed")).commit();
+        DataFile late = file(table, 2, "late");
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            cluster.client.table("abandoned").clean(null);
+            return filesIn(table, "data").size() == 1;
+        });
+        assertThatThrownBy(() -> table.newAppend().appendFile(late).commit()).hasMessageContaining("missing");
+        assertThat(cluster.scan("abandoned")).containsExactly(List.of("1", "committed"));
     }
 
     @Test

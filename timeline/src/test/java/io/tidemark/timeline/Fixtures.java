@@ -55,6 +55,6 @@ public final class Fixtures {
 
     public static Committed commit(Ledger.Claim claim, Map<Long, List<Shard>> entries) {
         Part part = new Part(file(claim.requestId()), new KeysRef(new Slice("keys", 0, 1), 10), entries);
-        return new Committed(claim, List.of(part), false, false);
+        return new Committed(claim, List.of(part), false);
     }
 }

@@ -27,7 +27,7 @@ public record CatalogFiles(
     /** @param vectors by place in {@code sources}, all in objects of the upload */
     public record Deleted(UploadName upload, Map<Integer, VectorRef> vectors) {}
 
-    /** Returns the files' locations, if the table may read them and, later, delete those that it owns. */
+    /** Returns the files' locations, if the table may read them. */
     List<String> checkedLocations(String id, ImportPolicy imports) {
         if (!id.equals(tableId)) {
             throw ErrorCode.NOT_FOUND.error("The table was dropped during the commit");

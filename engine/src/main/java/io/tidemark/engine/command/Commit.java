@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * Commits parts, and then files that are taken in place, atomically.
  *
  * @param upsert never treat the files as a keyed table's first import
- * @param handOver cleanup may delete the files once they have expired
  * @param catalog takes the place of parts and files in a commit of the Iceberg catalog
  */
 public record Commit(
@@ -22,9 +21,7 @@ public record Commit(
         List<String> parts,
         List<String> files,
         boolean upsert,
-        boolean handOver,
-        @Nullable CatalogFiles catalog)
-        implements Command {
+        @Nullable CatalogFiles catalog) implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
 
     public Commit {
@@ -34,11 +31,11 @@ public record Commit(
     }
 
     public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
-        this(requestId, parts, files, upsert, false, null);
+        this(requestId, parts, files, upsert, null);
     }
 
-    public static Commit of(String requestId, CatalogFiles catalog, boolean upsert, boolean handOver) {
-        return new Commit(requestId, List.of(), List.of(), upsert, handOver, catalog);
+    public static Commit of(String requestId, CatalogFiles catalog, boolean upsert) {
+        return new Commit(requestId, List.of(), List.of(), upsert, catalog);
     }
 
     @Override

@@ -123,7 +123,6 @@ final class CommitLoader {
                 claim(usedUpload),
                 parts,
                 firstImport,
-                commit.handOver(),
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
                         : catalog.deleted().vectors(),

@@ -2,10 +2,14 @@ package io.tidemark.engine.command;
 
 import io.tidemark.timeline.change.TableDropped;
 
-/** Drops the table. Its objects are deleted afterwards, by any server. */
-public record DropTable() implements Command {
+/** Drops the table. Its objects are deleted afterwards, by any server, unless they are to be kept. */
+public record DropTable(boolean keepFiles) implements Command {
+    public DropTable() {
+        this(false);
+    }
+
     @Override
     public long run(Leadership leader) {
-        return leader.term().record(new TableDropped()).instant();
+        return leader.term().record(new TableDropped(keepFiles)).instant();
     }
 }

@@ -19,16 +19,20 @@ final class Cleanup {
 
     private final Term term;
     private final IndexJobs indexes;
+    private final AbandonedFiles abandoned;
 
     Cleanup(Term term, IndexJobs indexes) {
         this.term = term;
         this.indexes = indexes;
+        this.abandoned = new AbandonedFiles(term.scheduler());
     }
 
     void round(Retention retention, Effort effort) {
         expire(retention, effort);
         indexes.purgeRuns(effort);
-        sweep(effort);
+        List<String> incoming = list(term.state().paths().incoming());
+        voidAbandoned(incoming, retention, effort);
+        sweep(incoming, effort);
     }
 
     private void expire(Retention retention, Effort effort) {
@@ -54,18 +58,30 @@ final class Cleanup {
         }
     }
 
-    private void sweep(Effort effort) {
+    private void voidAbandoned(List<String> incoming, Retention retention, Effort effort) {
+        for (List<String> files :
+                Groups.ofSize(abandoned.among(incoming, term.state().ledger(), retention), FILES_PER_RECORD)) {
+            term.scheduler().await(term.sequencer().submit(new Cleaned(0, 0, List.of(), files), effort.patience()));
+        }
+    }
+
+    private List<String> list(String folder) {
+        return term.node().store().list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    private void sweep(List<String> incoming, Effort effort) {
         TableState state = term.confirmedState();
         Garbage garbage = new Garbage(state);
-        List<String> trash = List.copyOf(state.files().trash());
         Stream<String> listed = Stream.of(
                         state.paths().uploads(),
                         state.paths().work(),
                         state.paths().iceberg())
-                .flatMap(folder -> term.node().store().list(folder, Integer.MAX_VALUE).stream())
-                .map(ObjectInfo::location);
-        List<String> doomed =
-                Stream.concat(listed.filter(garbage::includes), trash.stream()).toList();
+                .flatMap(folder -> list(folder).stream());
+        List<String> doomed = Stream.concat(listed, incoming.stream())
+                .filter(garbage::includes)
+                .toList();
         if (doomed.isEmpty()) {
             return;
         }
@@ -77,9 +93,6 @@ final class Cleanup {
             job.awaitAll(Groups.ofSize(doomed, OBJECTS_PER_TASK).stream()
                     .map(group -> job.run(new DeleteObjects(group), tasks))
                     .toList());
-            for (List<String> deleted : Groups.ofSize(trash, FILES_PER_RECORD)) {
-                job.await(job.record(new Cleaned(0, 0, List.of(), deleted)));
-            }
         }
     }
 }

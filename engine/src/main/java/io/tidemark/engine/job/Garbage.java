@@ -47,6 +47,9 @@ public final class Garbage {
         if (named.contains(location)) {
             return false;
         }
+        if (location.startsWith(paths.incoming())) {
+            return !state.ledger().canStillCommit(location);
+        }
         if (location.startsWith(paths.iceberg())) {
             // Snapshots never go back in time, so no later one uses an earlier hour's folder.
             return !state.snapshots().isEmpty()

@@ -22,11 +22,11 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
 final class HostedTable implements TableSource {
@@ -137,14 +137,14 @@ final class HostedTable implements TableSource {
         succession.resign();
         Head head = timeline.known();
         ObjectStore store = host.node().store();
-
-        store.delete(Stream.of(
-                        store.list(head.state().paths().root(), Integer.MAX_VALUE).stream()
-                                .map(ObjectInfo::location),
-                        store.list(head.state().paths().incoming(), Integer.MAX_VALUE).stream()
-                                .map(ObjectInfo::location))
-                .flatMap(locations -> locations)
-                .toList());
+        if (!head.state().header().keepsFiles()) {
+            for (String folder :
+                    List.of(head.state().paths().root(), head.state().paths().incoming())) {
+                store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                        .map(ObjectInfo::location)
+                        .toList());
+            }
+        }
         timeline.log()
                 .writeCheckpoint(
                         new Head(head.slot(), head.token(), head.state().emptied()));

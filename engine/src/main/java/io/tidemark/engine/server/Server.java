@@ -75,7 +75,11 @@ public final class Server implements AutoCloseable {
         try {
             first.forEach(table::execute);
         } catch (TidemarkException e) {
-            host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.execute(new DropTable()));
+            // After an unknown outcome a second copy of the request may still name the table.
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                host.lifetime()
+                        .attempt("Dropping the unnamed table " + header.id(), () -> table.execute(new DropTable()));
+            }
             throw e;
         }
         if (!catalog.claim(new Catalog.Entry(name, generation, header.id()))) {

@@ -124,14 +124,13 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
             ParquetSource data = batch.deletes() ? null : writeFile(batch.rows());
             parts.add(new Part(data, writeKeys(batch.rows()), data != null && withEntries ? entries(data) : Map.of()));
         }
-        model.put(apply(new Committed(claim(), parts, false, false)), rows);
+        model.put(apply(new Committed(claim(), parts, false)), rows);
         return state.instant();
     }
 
     /** The model knows nothing of these rows. */
     void firstImport(List<Object[]> rows, List<Object[]> rowsToIndex) {
-        apply(new Committed(
-                claim(), List.of(new Part(writeFile(rows), null, entries(writeFile(rowsToIndex)))), true, false));
+        apply(new Committed(claim(), List.of(new Part(writeFile(rows), null, entries(writeFile(rowsToIndex)))), true));
     }
 
     void settle() {

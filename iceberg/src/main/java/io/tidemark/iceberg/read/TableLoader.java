@@ -28,8 +28,12 @@ public final class TableLoader {
 
     // The work of one snapshot's manifests is counted in files. Checking this many keys costs about as much as one.
     private static final int KEYS_PER_FILE = 4_096;
-    private static final int SMALL_TABLE_FILES = 256;
     private static final int FILES_PER_LOAD = 4_096;
+
+    // Up to here even a busy table can afford manifests for every commit, so tools that peek at them just work.
+    private static final int SMALL_TABLE_FILES = 256;
+    private static final int SMALL_TABLE_KEYS = 65_536;
+
     private static final int PARALLEL_SNAPSHOTS = 4;
     private static final int LOAD_ATTEMPTS = 5;
 
@@ -102,10 +106,11 @@ public final class TableLoader {
 
     private static int snapshotsWithManifests(TableState state, Audience audience) {
         FileSet.Totals stored = state.files().stored();
-        long work = 1L + stored.files() + (state.schema().keyed() ? stored.rows() / KEYS_PER_FILE : 0);
-        return audience == Audience.PLANNED && work > SMALL_TABLE_FILES
-                ? 0
-                : Math.clamp(FILES_PER_LOAD / work, 1, LISTED_SNAPSHOTS);
+        long keys = state.schema().keyed() ? stored.rows() : 0;
+        if (audience == Audience.PLANNED && (stored.files() > SMALL_TABLE_FILES || keys > SMALL_TABLE_KEYS)) {
+            return 0;
+        }
+        return Math.clamp(FILES_PER_LOAD / (1 + stored.files() + keys / KEYS_PER_FILE), 1, LISTED_SNAPSHOTS);
     }
 
     private static MetadataJson.Listed listed(TableState state, Snapshot snapshot, String manifestList) {

@@ -8,15 +8,15 @@ import java.util.regex.Pattern;
 
 /** How a client finds the files to read. */
 enum ClientKind {
-    /** A release that is known to let the server plan. */
+    /** A release that is known to let the server plan, or a job that says that it only writes. */
     PLANNING,
     /** It is offered planning, and may or may not use it. */
     UNKNOWN,
-    /** It asked for {@link #MANIFESTS_WAREHOUSE}, and is not offered planning. */
+    /** It asked for manifests, and is not offered planning. */
     MANIFESTS;
 
-    /** The catalog option {@code warehouse} with this value becomes the prefix of the client's paths. */
-    static final String MANIFESTS_WAREHOUSE = "manifests";
+    /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
+    static final Map<String, ClientKind> WAREHOUSES = Map.of("manifests", MANIFESTS, "writers", PLANNING);
 
     private static final String VERSION_HEADER = "x-client-version";
     private static final Pattern VERSION = Pattern.compile("(Apache Iceberg|PyIceberg) ([0-9]{1,4})\\.([0-9]{1,4})");

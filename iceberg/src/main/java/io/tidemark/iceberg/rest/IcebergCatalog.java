@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** The Iceberg REST catalog protocol, for any HTTP server to mount. Every table is in the namespace {@code default}. */
 public final class IcebergCatalog {
     private static final String NAMESPACE = "default";
-    private static final Pattern PATH = Pattern.compile("/v1(?<prefix>/" + ClientKind.MANIFESTS_WAREHOUSE
-            + ")?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
+    private static final Pattern PATH =
+            Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
+                    + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
 
     private record Call(String table, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body) {
         JsonNode json() {
@@ -113,7 +114,9 @@ public final class IcebergCatalog {
         String template = "/v1/{prefix}/namespaces" + (namespace == null ? "" : "/{namespace}")
                 + (table == null ? "" : "/tables/{table}") + Objects.requireNonNullElse(parts.group("rest"), "");
         Function<Call, Reply> route = routes.get(Json.read("method", () -> Endpoint.create(method, template)));
-        ClientKind client = parts.group("prefix") == null ? call.client : ClientKind.MANIFESTS;
+        ClientKind client = parts.group("prefix") == null
+                ? call.client
+                : ClientKind.WAREHOUSES.getOrDefault(parts.group("prefix"), call.client);
         if (route == null) {
             return unsupported(method, path);
         }
@@ -142,13 +145,13 @@ public final class IcebergCatalog {
     }
 
     private Reply config(String warehouse) {
-        boolean planning = !warehouse.equals(ClientKind.MANIFESTS_WAREHOUSE);
+        boolean planning = ClientKind.WAREHOUSES.get(warehouse) != ClientKind.MANIFESTS;
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides =
                 config.putObject("overrides").put("rest-scan-planning-enabled", String.valueOf(planning));
-        if (!planning) {
-            overrides.put("prefix", ClientKind.MANIFESTS_WAREHOUSE);
+        if (ClientKind.WAREHOUSES.containsKey(warehouse)) {
+            overrides.put("prefix", warehouse);
         }
         ArrayNode endpoints = config.putArray("endpoints");
         routes.keySet().forEach(endpoint -> endpoints.add(endpoint.toString()));
@@ -219,7 +222,7 @@ public final class IcebergCatalog {
     }
 
     private Reply dropTable(Call call) {
-        server.execute(call.table, new DropTable());
+        server.execute(call.table, new DropTable(!Boolean.parseBoolean(call.query.get("purgeRequested"))));
         return Reply.NO_CONTENT;
     }
 

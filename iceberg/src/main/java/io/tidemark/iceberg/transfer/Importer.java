@@ -91,7 +91,7 @@ public final class Importer {
         SnapshotTerms terms = deleted == null
                 ? SnapshotTerms.NONE
                 : new SnapshotTerms(0, Map.of("operation", DataOperations.OVERWRITE), null);
-        return Commit.of("import-" + table.id(), new CatalogFiles(table.id(), sources, deleted, terms), false, false);
+        return Commit.of("import-" + table.id(), new CatalogFiles(table.id(), sources, deleted, terms), false);
     }
 
     private CatalogFiles.@Nullable Deleted storeVectors(TableHeader table, List<ForeignTable.File> files) {

@@ -92,7 +92,7 @@ final class Append {
         List<ParquetSource> sources =
                 context.scheduler().map(files.data(), PARALLEL_READS, file -> parquet.inspect(file, table.schema()));
         SnapshotTerms terms = new SnapshotTerms(snapshots.getLast().snapshotId(), summary.notes(), unchangedSince);
-        return Commit.of(requestId(), new CatalogFiles(table.id(), sources, null, terms), true, files.inTableFolder());
+        return Commit.of(requestId(), new CatalogFiles(table.id(), sources, null, terms), true);
     }
 
     private String requestId() {

@@ -4,7 +4,6 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +18,9 @@ import org.apache.iceberg.io.FileIO;
  * What a client's snapshots add, read from the manifests that it wrote.
  *
  * @param data the data files' locations, in order
- * @param inTableFolder whether they are all in the table's own folder, and so are the table's to delete
  * @param metadata the client's manifests and lists, which nothing needs after the commit
  */
-record ClientFiles(List<String> data, boolean inTableFolder, List<String> metadata) {
+record ClientFiles(List<String> data, List<String> metadata) {
     static ClientFiles read(
             ObjectStore store, ImportPolicy policy, TablePaths paths, List<org.apache.iceberg.Snapshot> snapshots) {
         String metadataFolder = paths.incoming() + "metadata/";
@@ -45,7 +43,7 @@ record ClientFiles(List<String> data, boolean inTableFolder, List<String> metada
                         .orElseGet(() -> policy.check(IcebergPaths.toUri(file.location()))));
             }
         }
-        return new ClientFiles(data, data.stream().noneMatch(Locations::isUri), metadata);
+        return new ClientFiles(data, metadata);
     }
 
     @SuppressWarnings("deprecation") // Its successor needs a whole Table.

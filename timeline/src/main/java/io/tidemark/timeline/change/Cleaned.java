@@ -8,9 +8,9 @@ import java.util.Objects;
 /**
  * Moves the horizon, voids old uploads and names dead files. Only after this may their objects be deleted.
  *
- * @param deletedTrash handed-over files that an earlier round has deleted
+ * @param voidedFiles files of Iceberg clients that may no longer be committed, unless they have been by now
  */
-public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> deletedTrash)
+public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles)
         implements Change {
     @Override
     public Verdict decide(TableState state) {
@@ -26,7 +26,7 @@ public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, Li
                 horizon > state.horizon()
                         || voidBefore > state.ledger().voidBefore()
                         || !expiredFiles.isEmpty()
-                        || !deletedTrash.isEmpty(),
+                        || !voidedFiles.isEmpty(),
                 state);
     }
 
@@ -36,8 +36,8 @@ public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, Li
         draft.history = draft.history.tailMap(draft.horizon, true);
         draft.snapshots =
                 draft.snapshots.tailMap(Objects.requireNonNullElse(draft.snapshots.floorKey(draft.horizon), 0L), true);
-        draft.ledger = draft.ledger.voidedBefore(voidBefore);
-        draft.files = draft.files.forgetTrash(deletedTrash);
+        draft.ledger = draft.ledger.voidedBefore(voidBefore).voiding(voidedFiles, draft.instant);
+
         for (long id : expiredFiles) {
             DataFile file = draft.files.byId().get(id);
             if (file != null) {

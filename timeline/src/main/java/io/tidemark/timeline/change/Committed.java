@@ -19,19 +19,13 @@ import java.util.OptionalLong;
  * A writer's commit.
  *
  * @param firstImport the files go into a keyed table that was never written, so they carry no keys
- * @param handOver cleanup may delete the files that are taken in place, once they have expired
  * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
  */
 public record Committed(
-        Ledger.Claim claim,
-        List<Part> parts,
-        boolean firstImport,
-        boolean handOver,
-        Map<Integer, VectorRef> vectors,
-        SnapshotTerms terms)
+        Ledger.Claim claim, List<Part> parts, boolean firstImport, Map<Integer, VectorRef> vectors, SnapshotTerms terms)
         implements Change {
-    public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport, boolean handOver) {
-        this(claim, parts, firstImport, handOver, Map.of(), SnapshotTerms.NONE);
+    public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport) {
+        this(claim, parts, firstImport, Map.of(), SnapshotTerms.NONE);
     }
 
     public static boolean neverWritten(TableState state) {
@@ -72,12 +66,11 @@ public record Committed(
             ParquetSource data = parts.get(i).data();
             if (data != null && data.rows() > 0) {
                 VectorRef vector = vectors.get(i);
-                boolean owned = handOver || data.etag() == null;
+
                 draft.addFile(
                         new DataFile(
                                 draft.files.nextId(),
                                 data,
-                                owned,
                                 draft.instant,
                                 i,
                                 DataFile.NOT_REMOVED,

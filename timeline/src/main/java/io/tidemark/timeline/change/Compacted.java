@@ -42,14 +42,7 @@ public record Compacted(
         if (output != null) {
             draft.addFile(
                     new DataFile(
-                            draft.files.nextId(),
-                            output,
-                            true,
-                            draft.instant,
-                            0,
-                            DataFile.NOT_REMOVED,
-                            settledThrough,
-                            null),
+                            draft.files.nextId(), output, draft.instant, 0, DataFile.NOT_REMOVED, settledThrough, null),
                     entries);
         }
         draft.noteCompaction();

@@ -3,8 +3,12 @@ package io.tidemark.timeline.change;
 import io.tidemark.timeline.state.TableState;
 import org.pcollections.TreePMap;
 
-/** Expires everything at once. Only fences may follow. */
-public record TableDropped() implements Change {
+/**
+ * Expires everything at once. Only fences may follow.
+ *
+ * @param keepFiles the table's objects stay on the store, as Iceberg's drop without a purge promises
+ */
+public record TableDropped(boolean keepFiles) implements Change {
     @Override
     public Verdict decide(TableState state) {
         return Verdict.RECORD;
@@ -12,7 +16,7 @@ public record TableDropped() implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.header = draft.header.asDropped();
+        draft.header = draft.header.asDropped(keepFiles);
         draft.horizon = draft.instant;
         draft.indexes = TreePMap.empty();
         draft.pins = TreePMap.empty();

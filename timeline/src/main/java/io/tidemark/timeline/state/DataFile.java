@@ -6,14 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A data file and its life on the timeline.
  *
- * @param owned whether cleanup deletes it once it has expired
  * @param part its place among the parts of the commit that added it
  * @param settledThrough every commit up to this instant that supersedes one of its rows is in its vector
  */
 public record DataFile(
         long id,
         ParquetSource source,
-        boolean owned,
         long addedAt,
         int part,
         long removedAt,
@@ -29,24 +27,19 @@ public record DataFile(
         return addedAt <= instant && instant < removedAt;
     }
 
-    /** Whether it is ours to delete although it lies outside the table's folder. */
-    public boolean handedOver() {
-        return owned && source.etag() != null;
-    }
-
     public boolean removed() {
         return removedAt != NOT_REMOVED;
     }
 
     public DataFile withRemovedAt(long instant) {
-        return new DataFile(id, source, owned, addedAt, part, instant, settledThrough, vector);
+        return new DataFile(id, source, addedAt, part, instant, settledThrough, vector);
     }
 
     public DataFile withVector(VectorRef grown) {
-        return new DataFile(id, source, owned, addedAt, part, removedAt, settledThrough, grown);
+        return new DataFile(id, source, addedAt, part, removedAt, settledThrough, grown);
     }
 
     DataFile withSettledThrough(long instant) {
-        return new DataFile(id, source, owned, addedAt, part, removedAt, instant, vector);
+        return new DataFile(id, source, addedAt, part, removedAt, instant, vector);
     }
 }

@@ -1,20 +1,16 @@
 package io.tidemark.timeline.state;
 
-import java.util.List;
 import java.util.Objects;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /**
  * Every file that has not expired. Read files through {@link TableState}, which brings their settled instant up to date.
  *
  * @param live totals of the files in the latest instant, dead rows included
  * @param stored totals of all the files
- * @param trash expired files that were handed over from outside the table's folder, until cleanup has deleted them
  */
-public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, Totals stored, TreePSet<String> trash) {
-    static final FileSet EMPTY =
-            new FileSet(TreePMap.empty(), 0, new Totals(0, 0, 0), new Totals(0, 0, 0), TreePSet.empty());
+public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, Totals stored) {
+    static final FileSet EMPTY = new FileSet(TreePMap.empty(), 0, new Totals(0, 0, 0), new Totals(0, 0, 0));
 
     public record Totals(int files, long rows, long bytes) {
         Totals plus(int sign, DataFile file) {
@@ -26,28 +22,19 @@ public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, T
     }
 
     public FileSet add(DataFile file) {
-        return new FileSet(byId.plus(file.id(), file), file.id() + 1, live.plus(1, file), stored.plus(1, file), trash);
+        return new FileSet(byId.plus(file.id(), file), file.id() + 1, live.plus(1, file), stored.plus(1, file));
     }
 
     public FileSet replace(DataFile file) {
-        return new FileSet(byId.plus(file.id(), file), nextId, live, stored, trash);
+        return new FileSet(byId.plus(file.id(), file), nextId, live, stored);
     }
 
     public FileSet remove(long id, long instant) {
         DataFile file = Objects.requireNonNull(byId.get(id));
-        return new FileSet(byId.plus(id, file.withRemovedAt(instant)), nextId, live.plus(-1, file), stored, trash);
+        return new FileSet(byId.plus(id, file.withRemovedAt(instant)), nextId, live.plus(-1, file), stored);
     }
 
     public FileSet expire(DataFile file) {
-        return new FileSet(
-                byId.minus(file.id()),
-                nextId,
-                live,
-                stored.plus(-1, file),
-                file.handedOver() ? trash.plus(file.source().location()) : trash);
-    }
-
-    public FileSet forgetTrash(List<String> deleted) {
-        return new FileSet(byId, nextId, live, stored, trash.minusAll(deleted));
+        return new FileSet(byId.minus(file.id()), nextId, live, stored.plus(-1, file));
     }
 }

@@ -12,7 +12,7 @@ import org.pcollections.TreePMap;
  * What has been committed, so that nothing commits twice.
  *
  * @param recent request ids and uploads, remembered from {@code voidBefore} on
- * @param takenIn files taken in place, remembered for good because their age says nothing
+ * @param takenIn files taken in place or voided, remembered for good because their age says nothing
  * @param voidBefore uploads with an earlier basis can no longer be committed
  * @param marks a few instants with their times, from which cleanup picks the next {@code voidBefore}
  */
@@ -47,6 +47,18 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
     public boolean canStillCommit(UploadName upload) {
         return upload.basis() >= voidBefore
                 && recent.find("upload " + upload, voidBefore).isEmpty();
+    }
+
+    public boolean canStillCommit(String file) {
+        return takenIn.find(file, 0).isEmpty();
+    }
+
+    public Ledger voiding(List<String> files, long instant) {
+        Receipts used = takenIn;
+        for (String file : files) {
+            used = canStillCommit(file) ? used.plus(file, instant, 0) : used;
+        }
+        return new Ledger(recent, used, voidBefore, marks);
     }
 
     public Ledger plus(Claim claim, long instant) {
@@ -87,7 +99,8 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
     private static void refuseIfUsed(String what, OptionalLong instant) {
         if (instant.isPresent()) {
             throw ErrorCode.REFUSED.error(
-                    what + " was already committed by another request, at instant " + instant.getAsLong());
+                    what + " was already committed by another request, or voided by cleanup, at instant "
+                            + instant.getAsLong());
         }
     }
 }

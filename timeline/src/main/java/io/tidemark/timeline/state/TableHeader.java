@@ -11,6 +11,8 @@ public record TableHeader(
         Retention retention,
         boolean dropped,
         TreePMap<String, String> properties) {
+    private static final String KEEP_FILES = "tidemark.keep-files";
+
     public TableHeader(String id, String name, Schema schema, Retention retention, boolean dropped) {
         this(id, name, schema, retention, dropped, TreePMap.empty());
     }
@@ -23,7 +25,13 @@ public record TableHeader(
         return new TableHeader(id, name, changed, retention, dropped, properties);
     }
 
-    public TableHeader asDropped() {
-        return new TableHeader(id, name, schema, retention, true, properties);
+    public TableHeader asDropped(boolean keepFiles) {
+        return new TableHeader(
+                id, name, schema, retention, true, keepFiles ? properties.plus(KEEP_FILES, "true") : properties);
+    }
+
+    /** Whether it was dropped with its objects left on the store. */
+    public boolean keepsFiles() {
+        return properties.containsKey(KEEP_FILES);
     }
 }
