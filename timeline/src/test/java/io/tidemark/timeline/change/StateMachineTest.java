@@ -44,21 +44,22 @@ class StateMachineTest {
     }
 
     @Test
-void aVoidedFileCannotCommit() {
-record(new Cleaned(0, 0, List.of(), List.of("incoming/t/late")));
-assertFails(commit(new Ledger.Claim("late", List.of(), List.of("incoming/t/late")), Map.of()), ErrorCode.REFUSED);
-}
+    void aVoidedFileCannotCommit() {
+        record(new Cleaned(0, 0, List.of(), List.of("incoming/t/late")));
+        assertFails(
+                commit(new Ledger.Claim("late", List.of(), List.of("incoming/t/late")), Map.of()), ErrorCode.REFUSED);
+    }
 
-@Test
-void theSnapshotInForceAtTheHorizonOutlivesIt() {
-record(commit("a"));
-long last = record(commit("b"));
-record(new Cleaned(plan(), 0, List.of(), List.of()));
-assertThat(state.snapshots()).containsOnlyKeys(last);
-}
+    @Test
+    void theSnapshotInForceAtTheHorizonOutlivesIt() {
+        record(commit("a"));
+        long last = record(commit("b"));
+        record(new Cleaned(plan(), 0, List.of(), List.of()));
+        assertThat(state.snapshots()).containsOnlyKeys(last);
+    }
 
-@Test
-void theFinalCheckWaitsForTheBackfillAndTheDebt() {
+    @Test
+    void theFinalCheckWaitsForTheBackfillAndTheDebt() {
         record(commit("before"));
         long index = plan();
         record(commit(new Ledger.Claim("aware", List.of(), List.of()), Map.of(index, Fixtures.shards("own"))));
