@@ -93,6 +93,9 @@ class CommandsTest {
         shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1' --key grams", "already exists");
         shell.fails(ExitCode.INVALID, "import other parcels.csv", "--allow");
 
+        shell.save("lake/may 1/notes.txt", "not Parquet at all");
+        shell.fails(ExitCode.INVALID, "import mixed 'lake/may 1'", "notes.txt", "still empty");
+
         shell.fails(ExitCode.INVALID, "table drop imported", "--yes");
         shell.ok("table drop imported --yes");
         assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other");

@@ -27,11 +27,17 @@ public final class InputOptions {
             description = "Whether a CSV row with no value is padding or a row of nulls.")
     private CsvOptions.EmptyRows emptyRows = CsvOptions.EmptyRows.AUTO;
 
+    @Option(
+            names = "--quoted-empty",
+            paramLabel = "text|null",
+            description = "What \"\" means in CSV that quotes every value.")
+    private CsvOptions.QuotedEmpty quotedEmpty = CsvOptions.QuotedEmpty.AUTO;
+
     @Option(names = "--raw-text", description = "In CSV, keep an apostrophe that stands before = + - or @.")
     private boolean rawText;
 
     public InputFile file(Terminal terminal, String name) {
         MediaType type = (format == null ? FileFormat.ofName(name) : format).type();
-        return new InputFile(terminal, name, type, new CsvOptions(charset, emptyRows, rawText));
+        return new InputFile(terminal, name, type, new CsvOptions(charset, emptyRows, quotedEmpty, rawText));
     }
 }

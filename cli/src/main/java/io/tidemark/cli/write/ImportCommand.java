@@ -7,6 +7,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.util.List;
@@ -98,7 +99,18 @@ public final class ImportCommand extends CommittingCommand {
         } else {
             options.checkMatches(table.info());
         }
-        return commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));
+        try {
+            return commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));
+        } catch (TidemarkException e) {
+            if (create && e.code() == ErrorCode.INVALID) {
+                throw e.code()
+                        .error(
+                                e.getMessage() + "\nTable " + table.name() + " was created from " + uris.getFirst()
+                                        + " and is still empty. Import again when the files fit it, or drop it.",
+                                e);
+            }
+            throw e;
+        }
     }
 
     private String uriOf(String place) {

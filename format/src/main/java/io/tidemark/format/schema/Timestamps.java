@@ -4,10 +4,12 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.regex.Pattern;
 
 /** Parses ISO 8601 timestamps. The JDK's parser took over half the time of reading a CSV row, so the usual form skips it. */
 final class Timestamps {
     private static final String USUAL_FORM = "0000-00-00T00:00:00.000000000";
+    private static final Pattern BASIC_OFFSET = Pattern.compile("([+-][0-9]{2})([0-9]{2})$");
     private static final int DATE_CHARACTERS = 10;
     private static final int SECONDS_END = 19;
 
@@ -20,7 +22,8 @@ final class Timestamps {
     static Instant parseInstant(String text) {
         return text.endsWith("Z") && isUsual(text, text.length() - 1)
                 ? usual(text, text.length() - 1).toInstant(ZoneOffset.UTC)
-                : OffsetDateTime.parse(iso(text)).toInstant();
+                : OffsetDateTime.parse(BASIC_OFFSET.matcher(iso(text)).replaceFirst("$1:$2"))
+                        .toInstant();
     }
 
     private static boolean isUsual(String text, int end) {

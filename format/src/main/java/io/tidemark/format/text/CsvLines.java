@@ -26,7 +26,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** A cell is null if it is empty and has no quotes. */
-    record Line(long number, List<@Nullable String> cells) {
+    record Line(long number, List<@Nullable String> cells, boolean allQuoted) {
         boolean empty() {
             return cells.stream().allMatch(Objects::isNull);
         }
@@ -40,6 +40,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private final char separator;
     private final Iterator<Line> records;
     private long lastLine;
+    private boolean spaceAfterSeparator;
 
     CsvLines(InputStream input, Charset charset) {
         this.charset = charset;
@@ -63,11 +64,13 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         return separator;
     }
 
-    /** The first line that holds anything. */
+    /** The first line that holds anything. If it has a space after each separator, that space is no part of a value. */
     Line header() {
         while (hasNext()) {
             Line line = next();
             if (!line.blank()) {
+                spaceAfterSeparator =
+                        line.cells().stream().skip(1).allMatch(name -> name != null && name.startsWith(" "));
                 return line;
             }
         }
@@ -129,16 +132,20 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {
         private List<@Nullable String> cells = List.of();
+        private int quotedCells;
 
         @Override
         protected void handleBegin(long startingLineNumber) {
             lastLine = startingLineNumber;
+            quotedCells = 0;
             cells = new ArrayList<>(cells.size());
         }
 
         @Override
         protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
-            cells.add(length == 0 && !quoted ? null : new String(text, offset, length));
+            int skipped = spaceAfterSeparator && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
+            cells.add(length == skipped && !quoted ? null : new String(text, offset + skipped, length - skipped));
+            quotedCells += quoted ? 1 : 0;
         }
 
         @Override
@@ -148,7 +155,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
         @Override
         protected Line buildRecord() {
-            return new Line(getStartingLineNumber(), cells);
+            return new Line(getStartingLineNumber(), cells, quotedCells == cells.size());
         }
     }
 }

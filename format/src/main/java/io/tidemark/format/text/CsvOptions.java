@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rawText turns off the {@link FormulaGuard}
  */
-public record CsvOptions(Charset charset, EmptyRows emptyRows, boolean rawText) {
-    public static final CsvOptions DEFAULT = new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, false);
+public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quotedEmpty, boolean rawText) {
+    public static final CsvOptions DEFAULT =
+            new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, QuotedEmpty.AUTO, false);
 
     /** What a line with no value in it means. */
     public enum EmptyRows {
@@ -26,6 +27,14 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, boolean rawText) 
         SKIP,
         /** A row of nulls. */
         KEEP
+    }
+
+    /** What {@code ""} means in a column of text. */
+    public enum QuotedEmpty {
+        /** Empty text; but an error in a file that quotes everything, and so may have quoted its nulls. */
+        AUTO,
+        TEXT,
+        NULL
     }
 
     /** Reads the parameters of a header such as {@code text/csv; charset=utf-16; empty-rows=skip; raw-text=true}. */
@@ -42,11 +51,12 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, boolean rawText) 
             return new CsvOptions(
                     Charset.forName(parameters.getOrDefault("charset", "UTF-8")),
                     EmptyRows.valueOf(parameters.getOrDefault("empty-rows", "AUTO")),
+                    QuotedEmpty.valueOf(parameters.getOrDefault("quoted-empty", "AUTO")),
                     "TRUE".equals(parameters.get("raw-text")));
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID.error(
                     "Invalid media type '" + header
-                            + "'. charset takes a name such as utf-8, and empty-rows takes skip or keep.",
+                            + "'. charset takes a name such as utf-8, empty-rows skip or keep, and quoted-empty text or null.",
                     e);
         }
     }

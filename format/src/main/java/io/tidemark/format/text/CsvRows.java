@@ -19,12 +19,15 @@ final class CsvRows extends Lookahead<Object[]> {
     private final List<Column> columns;
     private final CsvOptions options;
     private final int[] positions;
+    private boolean allQuoted;
 
     CsvRows(InputStream input, List<Column> columns, CsvOptions options) {
         this.lines = new CsvLines(input, options.charset());
         this.columns = columns;
         this.options = options;
-        this.positions = positionsOf(lines.header(), new ColumnNames(columns));
+        CsvLines.Line header = lines.header();
+        this.positions = positionsOf(header, new ColumnNames(columns));
+        this.allQuoted = header.allQuoted();
     }
 
     private int[] positionsOf(CsvLines.Line header, ColumnNames names) {
@@ -38,7 +41,8 @@ final class CsvRows extends Lookahead<Object[]> {
             names.requireAll(seen);
             return positions;
         } catch (TidemarkException e) {
-            throw InputErrors.atLine(header.number(), e.getMessage() + ". The first line must name the columns.");
+            throw InputErrors.atLine(
+                    header.number(), e.getMessage() + ". The first line must name the table's columns, and no others.");
         }
     }
 
@@ -48,6 +52,7 @@ final class CsvRows extends Lookahead<Object[]> {
             CsvLines.Line line = lines.next();
             try {
                 if (!isPadding(line)) {
+                    allQuoted &= line.allQuoted();
                     return rowOf(line.cells());
                 }
             } catch (TidemarkException e) {
@@ -102,7 +107,19 @@ final class CsvRows extends Lookahead<Object[]> {
         }
     }
 
+    private boolean emptyIsNull() {
+        if (allQuoted && options.quotedEmpty() == CsvOptions.QuotedEmpty.AUTO) {
+            throw ErrorCode.INVALID.error(
+                    "The file quotes every value, so \"\" could be null or empty text. Say which with"
+                            + " --quoted-empty null or text (over HTTP, 'text/csv; quoted-empty=null').");
+        }
+        return options.quotedEmpty() == CsvOptions.QuotedEmpty.NULL;
+    }
+
     private @Nullable Object parse(Type type, String cell) {
+        if (cell.isEmpty() && (type == Type.Primitive.STRING || type == Type.Primitive.BINARY) && emptyIsNull()) {
+            return null;
+        }
         if (type == Type.Primitive.STRING) {
             return cell;
         }

@@ -77,7 +77,7 @@ public final class JsonValues {
             }
             return fields;
         }
-        return Values.parse(type, flatText(type, json));
+        return parseFlat(type, flatText(type, json));
     }
 
     private static String flatText(Type type, JsonParser json) throws IOException {
@@ -139,7 +139,7 @@ public final class JsonValues {
 
     static @Nullable Object parseCell(Type type, String text) {
         if (!type.nested()) {
-            return Values.parse(type, text);
+            return parseFlat(type, text);
         }
         String invalid = "Invalid " + Types.name(type) + " '" + InputErrors.shorten(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
@@ -228,6 +228,12 @@ public final class JsonValues {
             }
             json.writeEndObject();
         }
+    }
+
+    /** Data frames write a column of whole numbers as 1.0 once it has a null. */
+    private static Object parseFlat(Type type, String text) {
+        boolean whole = type == Type.Primitive.LONG || type == Type.Primitive.INT;
+        return Values.parse(type, whole && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
     }
 
     private static boolean isNumber(Type type) {

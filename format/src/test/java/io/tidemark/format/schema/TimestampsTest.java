@@ -3,8 +3,10 @@ package io.tidemark.format.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,13 @@ class TimestampsTest {
                     .as(local)
                     .isEqualTo(outcome(() -> OffsetDateTime.parse(local + "Z").toInstant()));
         }
+    }
+
+    @Test
+    void takesWhatSqlAndStrftimeWrite() {
+        assertThat(List.of("2027-01-05 10:00:00Z", "2027-01-05 11:00:00+01", "2027-01-05T04:30:00-0530"))
+                .map(Timestamps::parseInstant)
+                .containsOnly(Instant.parse("2027-01-05T10:00:00Z"));
     }
 
     private static Object outcome(Supplier<Object> parse) {

@@ -108,7 +108,8 @@ class RowFilesTest {
                 "\uFEFF\"id\";\"postcode\";\"price\"\r1;00501;2.5\r2;;\r",
                 "Price\t POSTCODE \tId\n 2.5 \t00501\t1\n\t\t2\n",
                 "\n,,\nid,postcode,price\n\n1,00501,2.5\n,,\n  \n2,,\n\n\n",
-                "id,postcode,price,\n1,00501,2.5,\n2,,,\n"
+                "id,postcode,price,\n1,00501,2.5,\n2,,,\n",
+                "id, postcode, price\n1.0, 00501, 2.5\n2.0, , \n"
             })
     void csvAsPeopleSaveItGivesTheSameRows(String csv) {
         assertThat(read(MediaType.CSV, csv))
@@ -175,6 +176,24 @@ class RowFilesTest {
                 .containsExactlyElementsOf(rows);
         assertThat(read(MediaType.CSV, csv, optional, CsvOptions.ofHeader("text/csv;empty-rows=skip")))
                 .hasSize(2);
+    }
+
+    @Test
+    void aFileThatQuotesEverythingMustSayWhatEmptyMeans() {
+        String csv = "\"id\",\"postcode\"\n\"1\",\"\"\n";
+        assertRejected(MediaType.CSV, csv, "line 2", "--quoted-empty");
+        assertThat(read(
+                        MediaType.CSV,
+                        csv.getBytes(UTF_8),
+                        PARCELS,
+                        CsvOptions.ofHeader("text/csv; quoted-empty=null")))
+                .containsExactly(new Object[] {1L, null, null});
+        assertThat(read(
+                        MediaType.CSV,
+                        csv.getBytes(UTF_8),
+                        PARCELS,
+                        CsvOptions.ofHeader("text/csv; quoted-empty=text")))
+                .containsExactly(new Object[] {1L, "", null});
     }
 
     @Test
