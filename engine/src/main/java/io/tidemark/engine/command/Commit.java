@@ -3,8 +3,10 @@ package io.tidemark.engine.command;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -47,14 +49,20 @@ public record Commit(
             return first.getAsLong();
         }
         Ledger.Claim claim = idAlone;
+        Schema schema = term.state().schema();
         Committed committed;
         try {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             committed = loader.load();
         } catch (TidemarkException unusable) {
+            TableState confirmed = term.confirmedState();
+            // Another server can show a new column before its sequencer hears that the put has landed.
+            if (!confirmed.schema().equals(schema)) {
+                throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
+            }
             // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
-            return term.confirmedState().ledger().judge(claim).orElseThrow(() -> unusable);
+            return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
         }
         return term.record(committed).instant();
     }

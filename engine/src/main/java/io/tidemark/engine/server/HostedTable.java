@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -32,6 +33,8 @@ import java.util.function.Function;
 final class HostedTable implements TableSource {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration FIRST_PURGE_PAUSE = Duration.ofSeconds(10);
+    private static final int MOST_DOUBLINGS = 13;
 
     private final Host host;
     private final Scheduler scheduler;
@@ -52,11 +55,14 @@ final class HostedTable implements TableSource {
 
     HostedTable started() {
         if (started.compareAndSet(false, true)) {
-            AtomicBoolean purged = new AtomicBoolean();
-            host.lifetime().repeatWhile(() -> !purged.get(), "Following table " + id, Succession.PING_INTERVAL, () -> {
+            AtomicInteger purges = new AtomicInteger();
+            host.lifetime().repeat("Following table " + id, Succession.PING_INTERVAL, () -> {
                 if (timeline.known().state().header().dropped()) {
                     purge();
-                    purged.set(true);
+                    // Writers and workers that have not heard of the drop may still add objects.
+                    host.lifetime()
+                            .pause(FIRST_PURGE_PAUSE.multipliedBy(
+                                    1L << Math.min(purges.getAndIncrement(), MOST_DOUBLINGS)));
                 } else {
                     succession.watch();
                 }

@@ -153,7 +153,9 @@ public final class Oracle implements StoreWatcher {
     }
 
     public void auditEverything() {
-        auditor.auditEverything();
+        if (!state().header().dropped()) {
+            auditor.auditEverything();
+        }
     }
 
     /** The table's objects that its latest state has no use for. */

@@ -89,7 +89,14 @@ public final class Client {
         Machine server =
                 onlyServer != null ? onlyServer : cluster.world().dice().oneOf(cluster.servers());
         cluster.world().note(() -> process.name() + " asks " + server.name() + ": " + what);
-        return cluster.send(process, server, what, TIMEOUT, request);
+        try {
+            return cluster.send(process, server, what, TIMEOUT, request);
+        } catch (TidemarkException e) {
+            // Once the table is dropped, users carry on as they would through an outage.
+            boolean gone =
+                    e.code() == ErrorCode.NOT_FOUND && oracle.state().header().dropped();
+            throw gone ? ErrorCode.UNAVAILABLE.error(e.getMessage(), e) : e;
+        }
     }
 
     public TableState table() {

@@ -101,15 +101,19 @@ final class Mutations {
 
     private static final List<Mutation> INDEXES = List.of(
             new Mutation(
-                            "duplicates",
-                            "A file that is indexed twice gives each row once",
-                            "Don't deduplicate by address; don't mask a file in its second run",
-                            new Edit("FilesCovered", "run.retaining(coverage.debt()::contains)", "run"),
-                            new Edit(
-                                    "FilesCovered",
-                                    ".anyMatch(state.index(index).coverage().debt()::contains)",
-                                    ".anyMatch(id -> state.index(index).maintained())"))
-                    .after(new Edit("AddressWindow", "inTable && address != previous", "inTable")),
+                    "masking",
+                    "A file that is indexed twice is covered once",
+                    "Don't mask the file in its second run",
+                    new Edit("FilesCovered", "run.retaining(coverage.debt()::contains)", "run"),
+                    new Edit(
+                            "FilesCovered",
+                            ".anyMatch(state.index(index).coverage().debt()::contains)",
+                            ".anyMatch(id -> state.index(index).maintained())")),
+            new Mutation(
+                    "duplicates",
+                    "Lookups deduplicate by address",
+                    "Keep every candidate",
+                    new Edit("AddressWindow", "inTable && address != previous", "inTable")),
             new Mutation(
                     "merge-retained",
                     "A merge drops entries only of files that no retained instant needs",

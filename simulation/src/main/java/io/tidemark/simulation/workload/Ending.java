@@ -2,7 +2,6 @@ package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.read.ReadOptions;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
@@ -51,13 +50,13 @@ final class Ending {
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
-        if (cluster.world().dice().chance(0.1)) {
-            dropTable();
-        }
     }
 
     /** By now that includes every file that compaction has replaced. */
     private List<String> garbage() {
+        if (oracle.state().header().dropped()) {
+            return oracle.garbage();
+        }
         return Stream.concat(
                         oracle.garbage().stream(),
                         oracle.state().files().byId().values().stream()
@@ -93,19 +92,12 @@ final class Ending {
         }
     }
 
-    private void dropTable() {
-        try {
-            insist(() -> client.execute(new DropTable()));
-        } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.NOT_FOUND || !oracle.state().header().dropped()) {
-                throw e;
-            }
-        }
-        awaitNone("Objects of a dropped table:", oracle::garbage);
-    }
-
     private void insist(Runnable request) {
-        awaitNone("The cluster stays", () -> Client.succeeds(request) ? List.of() : List.of("unavailable"));
+        awaitNone(
+                "The cluster stays",
+                () -> oracle.state().header().dropped() || Client.succeeds(request)
+                        ? List.of()
+                        : List.of("unavailable"));
     }
 
     private void awaitNone(String what, Supplier<Collection<?>> left) {

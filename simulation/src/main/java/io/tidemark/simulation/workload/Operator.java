@@ -8,6 +8,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.DropIndex;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.LimitIndex;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -21,7 +22,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Set;
 
-/** Builds, limits, aborts and drops indexes, adds columns, and asks for compaction and cleanup. */
+/** Builds, limits, aborts and drops indexes, adds columns, asks for compaction and cleanup, and may drop the table. */
 final class Operator {
     private static final int MOST_INDEXES = 3;
     private static final int MOST_COLUMNS = 6;
@@ -45,7 +46,13 @@ final class Operator {
                 case 0, 1 -> client.execute(new Compact(dice.chance(0.3)));
                 case 2, 3 ->
                     client.execute(new Clean(dice.chance(0.25) ? null : dice.among(0L, 0L, 3L), dice.chance(0.3)));
-                case 4 -> addColumn(state.schema());
+                case 4 -> {
+                    if (dice.chance(0.03)) {
+                        client.execute(new DropTable());
+                    } else {
+                        addColumn(state.schema());
+                    }
+                }
                 default -> {
                     if (dice.nextInt(MOST_INDEXES) >= indexes.size()) {
                         plan(state.schema());

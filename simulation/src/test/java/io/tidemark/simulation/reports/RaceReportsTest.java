@@ -3,6 +3,7 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
@@ -53,6 +54,23 @@ class RaceReportsTest {
 
             assertThat(story.equalTo("tag", "a")).containsExactly(2);
             assertThat(story.equalTo("tag", "b")).containsExactly(1);
+        });
+    }
+
+    @Test
+    void report01AMissingFileThatIsStillRetainedFailsTheBuild() {
+        Story.tell(TAGGED, story -> {
+            String file = story.fileOf(story.write(row(1, "a")));
+            Hold builder = story.hold(Story.workerReads(file));
+            story.plan(Layout.SORTED, "tag");
+            story.reach(builder);
+            story.cluster.oracle().allowToFail(story.state().index("tag").id());
+            story.cluster.oracle().sabotage(file);
+            builder.release();
+            story.await("the build's end", () -> !story.state().index("tag").building());
+
+            assertThatThrownBy(() -> story.equalTo("tag", "a"))
+                    .hasMessageContainingAll("it has failed", file, "missing");
         });
     }
 

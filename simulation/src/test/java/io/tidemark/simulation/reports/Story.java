@@ -70,7 +70,12 @@ final class Story {
         Cluster cluster = new Cluster(new World(seed, null), schema, retention, settings);
         cluster.run(2, 2, 1, client -> {
             script.accept(new Story(cluster, client));
-            cluster.oracle().auditEverything();
+            if (cluster.oracle()
+                    .state()
+                    .retainedFiles()
+                    .allMatch(file -> cluster.stores(file.source().location()))) {
+                cluster.oracle().auditEverything();
+            }
         });
     }
 
