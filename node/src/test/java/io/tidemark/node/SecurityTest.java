@@ -108,6 +108,10 @@ class SecurityTest {
                 new HttpTransport(new Security(Optional.of("other"), Optional.empty(), Optional.of(context)))) {
             assertThatThrownBy(() -> stranger.call(first, new byte[1], Duration.ofMinutes(1)))
                     .hasMessageContaining("token is wrong");
+            assertThat(stranger.healthy(first, Duration.ofMinutes(1))).isTrue();
+            assertThat(stranger.healthy(first.replace("127.0.0.1", "localhost"), Duration.ofMinutes(1)))
+                    .as("a name that the certificate lacks")
+                    .isFalse();
         }
     }
 

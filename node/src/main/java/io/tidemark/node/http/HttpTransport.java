@@ -3,96 +3,135 @@ package io.tidemark.node.http;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries the engine's messages to other nodes' {@link #route}. */
+/**
+ * Carries the engine's messages to other nodes' {@link #route}. A call runs wholly on its caller's thread: hand-offs
+ * between threads cost several times as much as the call itself, and far more on a busy machine.
+ */
 public final class HttpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final String PATH = "/internal/v1/call";
     private static final String MEDIA_TYPE = "application/octet-stream";
+    private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
+            .setSocketTimeout(Timeout.DISABLED)
+            // A node takes longer than this to restart, so connections to its last life are noticed before use.
+            .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
+            .build();
 
-    private final HttpClient client;
+    private final CloseableHttpClient client;
     private final Optional<String> token;
     private final Set<String> misconfigured = ConcurrentHashMap.newKeySet();
+    /** A socket's own time-out covers neither a blocked write nor the call as a whole. */
+    private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("call-deadlines").daemon().factory());
 
     public HttpTransport(Security security) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        security.clientTls().ifPresent(builder::sslContext);
-        client = builder.build();
+        PoolingHttpClientConnectionManagerBuilder pool = PoolingHttpClientConnectionManagerBuilder.create()
+                .setDefaultConnectionConfig(CONNECTIONS)
+                .setMaxConnPerRoute(Lane.INTERNAL.maxConcurrent())
+                .setMaxConnTotal(Integer.MAX_VALUE);
+        security.clientTls().map(DefaultClientTlsStrategy::new).ifPresent(pool::setTlsSocketStrategy);
+        client = HttpClients.createMinimal(pool.build());
         token = security.token();
+        deadlines.setRemoveOnCancelPolicy(true);
     }
 
     /** The receiving end. */
     public static Route route(UnaryOperator<byte[]> handler) {
+        return route(PATH, handler);
+    }
+
+    public static Route route(String path, UnaryOperator<byte[]> handler) {
         return Route.of(
                 "POST",
-                PATH,
+                path,
                 Lane.INTERNAL,
                 exchange -> exchange.send(MEDIA_TYPE, handler.apply(exchange.bodyBytes())));
     }
 
     @Override
     public byte[] call(String url, byte[] message, Duration timeout) {
-        return send(
-                url,
-                HttpRequest.newBuilder(URI.create(url + PATH)).POST(HttpRequest.BodyPublishers.ofByteArray(message)),
-                timeout);
+        return call(url, PATH, message, timeout);
+    }
+
+    public byte[] call(String url, String path, byte[] message, Duration timeout) {
+        HttpPost request = new HttpPost(url + path);
+        request.setEntity(new ByteArrayEntity(message, null));
+        return send(url, request, timeout);
     }
 
     public boolean healthy(String url, Duration timeout) {
         try {
-            send(url, HttpRequest.newBuilder(URI.create(url + "/health")), timeout);
+            send(url, new HttpGet(url + "/health"), timeout);
             return true;
         } catch (TidemarkException down) {
             return false;
         }
     }
 
-    private byte[] send(String url, HttpRequest.Builder request, Duration timeout) {
-        token.ifPresent(secret -> request.header("Authorization", Guard.authorization(secret)));
-        // The client's own time-out ends at the headers, and a node can freeze after sending those.
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    @Override
+    public void close() {
+        deadlines.shutdownNow();
+        client.close(CloseMode.IMMEDIATE);
+    }
+
+    private byte[] send(String url, HttpUriRequestBase request, Duration timeout) {
+        token.ifPresent(secret -> request.setHeader(HttpHeaders.AUTHORIZATION, Guard.authorization(secret)));
         try {
-            HttpResponse<byte[]> reply = pending.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-            if (reply.statusCode() == 200) {
-                return reply.body();
+            Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
+            try {
+                return client.execute(request, reply -> body(url, reply));
+            } finally {
+                deadline.cancel(false);
             }
-            if (reply.statusCode() == ErrorCode.UNAUTHORIZED.httpStatus()) {
-                warnOnce(url, "it refuses this node's token");
+        } catch (IOException | IllegalStateException | RejectedExecutionException e) {
+            if (e instanceof SSLHandshakeException || e instanceof SSLPeerUnverifiedException) {
+                warnOnce(url, e.toString());
             }
-            throw unavailable(url, new String(reply.body(), StandardCharsets.UTF_8));
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof javax.net.ssl.SSLHandshakeException handshake) {
-                warnOnce(url, handshake.toString());
-            }
-            throw unavailable(url, String.valueOf(e.getCause()));
-        } catch (TimeoutException e) {
-            throw unavailable(url, "no reply in " + timeout.toMillis() + " ms");
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw unavailable(url, "this node is stopping");
-        } finally {
-            if (!pending.isDone()) {
-                pending.cancel(true);
-            }
+            throw unavailable(url, request.isCancelled() ? "no reply in " + timeout.toMillis() + " ms" : e.toString());
         }
+    }
+
+    private byte[] body(String url, ClassicHttpResponse reply) throws IOException {
+        byte[] body = reply.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(reply.getEntity());
+        if (reply.getCode() == HttpStatus.SC_OK) {
+            return body;
+        }
+        if (reply.getCode() == HttpStatus.SC_UNAUTHORIZED) {
+            warnOnce(url, "it refuses this node's token");
+        }
+        throw unavailable(url, new String(body, StandardCharsets.UTF_8));
     }
 
     /** Callers retry quietly, which would hide a mistake that no retry mends. */
@@ -104,10 +143,5 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     private static TidemarkException unavailable(String url, String problem) {
         return ErrorCode.UNAVAILABLE.error("Cannot call " + url + ": " + problem);
-    }
-
-    @Override
-    public void close() {
-        client.shutdownNow();
     }
 }

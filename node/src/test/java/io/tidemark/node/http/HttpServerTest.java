@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -220,6 +221,18 @@ class HttpServerTest {
             release.complete(true);
             server.drain();
             assertUnavailable(() -> transport.call(url, new byte[] {1, 2}, Duration.ofMinutes(1)));
+        }
+    }
+
+    @Test
+    void theTransportGivesUpOnANodeThatReadsNothing() throws IOException {
+        try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                HttpTransport transport = new HttpTransport(Security.NONE)) {
+            // The first calls block in their writes, and later ones, once the queue is full, while they connect.
+            for (int i = 0; i < 4; i++) {
+                assertUnavailable(() -> transport.call(
+                        "http://127.0.0.1:" + frozen.getLocalPort(), new byte[32 * MIB], Duration.ofMillis(200)));
+            }
         }
     }
 
