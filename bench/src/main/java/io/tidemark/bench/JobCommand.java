@@ -28,7 +28,7 @@ final class JobCommand extends ScenarioCommand {
     @Option(
             names = "--kill",
             split = ",",
-            description = "sequencer (at 40%% of the build), worker (60%%), workers or all (near 90%%).")
+            description = "worker (at 30%% of the build), sequencer (40%%), workers or all (near 90%%).")
     List<MainJob.Kill> kills = List.of();
 
     @Option(names = "--no-verify", description = "Skip the comparison of both indexes with a full scan.")

@@ -26,8 +26,8 @@ public record MainJob(
 
     /** Who is killed, with the share of the build at which it happens. They are started again two seconds later. */
     public enum Kill {
+        WORKER(0.3),
         SEQUENCER(0.4),
-        WORKER(0.6),
         WORKERS(0.88),
         ALL(0.88);
 
