@@ -131,7 +131,7 @@ abstract class StoreContract {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1000, 16 << 20, (17 << 20) + 1})
+    @ValueSource(ints = {0, 1000, 16 << 20, (17 << 20) + 1, (65 << 20) + 1})
     void showsAnUploadOnlyOnceItIsFinished(int length) {
         byte[] whole = bytes(length);
         for (boolean finish : List.of(false, true)) {

@@ -8,22 +8,20 @@ public record Cut(byte[] key, int ordinal) implements Comparable<Cut> {
     /** No entry lies below this. */
     static final Cut START = new Cut(new byte[0], 0);
 
-    private static final int MAX_RECORDED_KEY_BYTES = 128;
-
     @Override
     public int compareTo(Cut other) {
         int byKey = Arrays.compareUnsigned(key, other.key);
         return byKey != 0 ? byKey : Integer.compare(ordinal, other.ordinal);
     }
 
-    /** A cut at or below this one that is short enough for the log. */
-    Cut shortenedDown() {
-        return key.length <= MAX_RECORDED_KEY_BYTES ? this : new Cut(Arrays.copyOf(key, MAX_RECORDED_KEY_BYTES), 0);
+    /** A cut at or below this one whose key has at most that many bytes. */
+    Cut shortenedDown(int keyBytes) {
+        return key.length <= keyBytes ? this : new Cut(Arrays.copyOf(key, keyBytes), 0);
     }
 
-    /** A cut at or above this one that is short enough for the log, if there is one. */
-    Cut shortenedUp() {
-        for (int end = MAX_RECORDED_KEY_BYTES; end < key.length; end++) {
+    /** A cut at or above this one whose key has that many bytes, or as few more as can be. */
+    Cut shortenedUp(int keyBytes) {
+        for (int end = keyBytes; end < key.length; end++) {
             if (key[end - 1] != (byte) 0xFF) {
                 byte[] above = Arrays.copyOf(key, end);
                 above[end - 1]++;

@@ -2,11 +2,8 @@ package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Directory {
     static final Envelope ENVELOPE = new Envelope("TMRN", 1);
 
-    private static final int ENTRIES_PER_PIECE_SAMPLE = 1 << 16;
-    private static final int ENTRIES_PER_SAMPLE = 1 << 20;
-    private static final int MAX_SAMPLES = 64;
+    private static final int NARROW_FROM_KEY_BYTES = 64 << 10;
 
     private final Layout layout;
     private final boolean piece;
@@ -39,6 +34,7 @@ final class Directory {
     private final int[] ordinals;
     private final int[] keyEnds;
     private final byte[] keys;
+    private final int skippedKeyBytes;
 
     /** @param shardLength the bytes of the blocks and the directory together */
     static Directory parse(byte[] sealed, long shardLength, String location) {
@@ -65,6 +61,21 @@ final class Directory {
         keyEnds = ints(body, blocks + 1);
         keys = new byte[Objects.checkIndex(keyEnds[blocks], length)];
         body.get(keys);
+        skippedKeyBytes = 0;
+    }
+
+    private Directory(Directory whole, int keysFrom, int keysTo) {
+        layout = whole.layout;
+        piece = whole.piece;
+        length = whole.length;
+        checksum = whole.checksum;
+        entries = whole.entries;
+        blockEnds = whole.blockEnds;
+        checksums = whole.checksums;
+        ordinals = whole.ordinals;
+        keyEnds = whole.keyEnds;
+        keys = Arrays.copyOfRange(whole.keys, keysFrom, keysTo);
+        skippedKeyBytes = keysFrom;
     }
 
     private static int[] ints(ByteBuffer body, int count) {
@@ -116,7 +127,9 @@ final class Directory {
 
     /** At or below the block's entries, and above all before them. */
     Cut floor(int block) {
-        return new Cut(Arrays.copyOfRange(keys, block == 0 ? 0 : keyEnds[block - 1], keyEnds[block]), ordinals[block]);
+        return new Cut(
+                Arrays.copyOfRange(keys, keyStart(block) - skippedKeyBytes, keyEnds[block] - skippedKeyBytes),
+                ordinals[block]);
     }
 
     /** The first block that can hold an entry at or above the cut. */
@@ -131,31 +144,20 @@ final class Directory {
                 : Search.first(0, blocks(), block -> floor(block).compareTo(cut) >= 0);
     }
 
-    Shard describe(String location, long offset) {
-        int total = Arrays.stream(entries).sum();
-        return new Shard(
-                new Slice(location, offset, start(blocks()) + (long) length),
-                length,
-                checksum,
-                total,
-                floor(0).shortenedDown(),
-                floor(blocks()).shortenedUp(),
-                samples(total));
+    /** The same, less the memory of all floors but those from one block up to another. */
+    Directory narrowed(int from, int to) {
+        return keys.length < NARROW_FROM_KEY_BYTES ? this : new Directory(this, keyStart(from), keyStart(to));
     }
 
-    private List<Cut> samples(int total) {
-        int wanted = 1 + (total - 1) / (piece ? ENTRIES_PER_PIECE_SAMPLE : ENTRIES_PER_SAMPLE);
-        int count = Math.min(Math.min(wanted, MAX_SAMPLES), blocks());
-        // Shards of like data would all sample the same quantiles, unless each starts at a phase of its own.
-        double phase = Integer.toUnsignedLong(checksum) / 0x1p32;
-        List<Cut> samples = new ArrayList<>(count);
-        long passed = 0;
-        for (int block = 0; block < blocks(); block++) {
-            passed += entries[block];
-            while (samples.size() < count && (samples.size() + phase) * total / count < passed) {
-                samples.add(floor(block).shortenedDown());
-            }
-        }
-        return samples;
+    private int keyStart(int cut) {
+        return cut == 0 ? 0 : keyEnds[cut - 1];
+    }
+
+    int floorLength(int block) {
+        return keyEnds[block] - keyStart(block);
+    }
+
+    boolean piece() {
+        return piece;
     }
 }

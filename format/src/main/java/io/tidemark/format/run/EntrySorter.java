@@ -22,6 +22,9 @@ sealed interface EntrySorter permits HashSorter, KeySorter {
 
     void add(Block block, int from, int to);
 
+    /** About how much memory it has taken so far. */
+    long heldBytes();
+
     /** Empties the buffer, but keeps its memory. */
     void drainTo(BlockEncoder encoder);
 }

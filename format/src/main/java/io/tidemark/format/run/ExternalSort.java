@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.Spares;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,6 +17,8 @@ final class ExternalSort {
     record FileKeys(String location, int rows, Consumer<Consumer<KeyBatch>> read) {}
 
     private record Sorted(List<Shard> shards, boolean inOrder) {}
+
+    private static final int PARTS_PER_RANGE = 32;
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -38,8 +41,13 @@ final class ExternalSort {
             return sorted.shards();
         }
         Run parts = new Run(new long[] {0}, new int[] {(int) rows}, sorted.shards());
-        List<Shard> merged = new RunMerger(store, scheduler, new ReadCache(scheduler, 0), limits)
-                .merge(layout, MergePlan.ranges(List.of(parts), List.of()).get(0), newLocation);
+        RunMerger merger = new RunMerger(store, scheduler, new ReadCache(scheduler, limits.mergeReadBytes()), limits);
+        // A range at a time, so that only a part of the directories is held.
+        List<Cut> cuts =
+                MergePlan.cuts(layout, List.of(parts), 1 + parts.shards().size() / PARTS_PER_RANGE);
+        List<Shard> merged = new ArrayList<>();
+        MergePlan.ranges(List.of(parts), cuts)
+                .forEach(range -> merged.addAll(merger.merge(layout, range, newLocation)));
         store.delete(
                 parts.shards().stream().map(shard -> shard.slice().location()).toList());
         return merged;
@@ -59,7 +67,10 @@ final class ExternalSort {
                 }
             }
             boolean inOrder = writer.finish();
-            sorters.giveBack(layout, sorter);
+            // A sorter that has met both many keys and long keys would keep the memory for both.
+            if (sorter.heldBytes() <= limits.sortBytes() + limits.sortBytes() / 8) {
+                sorters.giveBack(layout, sorter);
+            }
             return new Sorted(shards.shards(), inOrder);
         }
     }

@@ -34,6 +34,13 @@ final class HashSorter implements EntrySorter {
     }
 
     @Override
+    public long heldBytes() {
+        return Arrays.stream(partitions)
+                .mapToLong(records -> (long) Long.BYTES * records.length)
+                .sum();
+    }
+
+    @Override
     public void reserve(int count, KeyBatch like) {
         // Half-full partitions sort faster, since they and their copy both fit the cache.
         usePartitions(Math.max(0, RecordSort.width(Math.max(0, count - 1)) + 1 - SPARE_BITS));

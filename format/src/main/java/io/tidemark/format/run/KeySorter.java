@@ -28,6 +28,11 @@ final class KeySorter implements EntrySorter {
     }
 
     @Override
+    public long heldBytes() {
+        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * keyOffsets.length + keyBytes.length;
+    }
+
+    @Override
     public void reserve(int count, KeyBatch like) {
         long bytes = (long) (like.offsets()[like.count()] - like.offsets()[0]) * count / like.count();
         if (keyOffsets.length <= count || keyBytes.length < bytes + PaddedBytes.PADDING) {
@@ -78,7 +83,7 @@ final class KeySorter implements EntrySorter {
         }
         int used = keyOffsets[keys];
         if (keyBytes.length - used - PaddedBytes.PADDING < bytes) {
-            keyBytes = Arrays.copyOf(keyBytes, Math.addExact(used, Math.max(bytes, used / 2) + PaddedBytes.PADDING));
+            keyBytes = Arrays.copyOf(keyBytes, Math.addExact(used, Math.max(bytes, used / 4) + PaddedBytes.PADDING));
         }
     }
 

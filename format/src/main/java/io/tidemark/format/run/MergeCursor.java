@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one shard's part of a range merge, in merged ordinals. It holds one decoded block and two chunks of bytes. */
@@ -33,21 +34,24 @@ final class MergeCursor {
             int chunkBytes) {
         this.store = store;
         this.scheduler = scheduler;
-        this.shard = shard;
+
         this.renumbering = renumbering;
         this.from = range.from();
         this.chunkBytes = chunkBytes;
         this.block = Block.of(shard.directory().layout());
-        this.nextBlock = Math.max(0, firstBlockWithFloor(from, 1) - 1);
-        this.endBlock = range.to() == null ? shard.directory().blocks() : firstBlockWithFloor(range.to(), 0);
+        Directory directory = shard.directory();
+        IntFunction<Cut> floors = index -> renumbering.toMerged(directory.floor(index));
+        Cut to = range.to();
+        this.nextBlock = Math.max(
+                0, Search.first(0, directory.blocks(), i -> floors.apply(i).compareTo(from) > 0) - 1);
+        this.endBlock = Search.first(
+                nextBlock,
+                directory.blocks(),
+                i -> to != null && floors.apply(i).compareTo(to) >= 0);
+        this.shard = shard.narrowed(nextBlock, endBlock);
         if (nextBlock < endBlock) {
             chunk = read(nextBlock);
         }
-    }
-
-    /** The first block whose floor is at or above the cut (0), or above it (1). */
-    private int firstBlockWithFloor(Cut cut, int leastComparison) {
-        return Search.first(0, shard.directory().blocks(), i -> floor(i).compareTo(cut) >= leastComparison);
     }
 
     int nextBlock() {

@@ -26,13 +26,13 @@ public final class ShardReader {
 
     /** Checks a shard's bytes, which are those of {@code slice}, and describes it from them alone. */
     public static Shard describe(byte[] bytes, Slice slice) {
-        return ofBytes(bytes, slice).directory.describe(slice.location(), slice.offset());
+        return ShardRecords.of(ofBytes(bytes, slice).directory, slice.location(), slice.offset());
     }
 
     /** As {@link #describe(byte[], Slice)}, and checks that it can stand for a file of that many rows in that layout. */
     public static Shard describe(byte[] bytes, Slice slice, Layout layout, int rows) {
         Directory directory = ofBytes(bytes, slice).directory;
-        Shard shard = directory.describe(slice.location(), slice.offset());
+        Shard shard = ShardRecords.of(directory, slice.location(), slice.offset());
         if (directory.layout() != layout || shard.entries() != rows) {
             throw new DamagedObjectException(
                     slice.location(),
@@ -72,6 +72,11 @@ public final class ShardReader {
         }
         byte[] sealed = Arrays.copyOfRange(bytes, bytes.length - length, bytes.length);
         return new ShardReader(slice, Directory.parse(sealed, slice.length(), slice.location()), bytes);
+    }
+
+    /** A reader of only the blocks from one up to another, for those who hold many at once. */
+    ShardReader narrowed(int from, int to) {
+        return whole != null ? this : new ShardReader(slice, directory.narrowed(from, to), null);
     }
 
     private long memoryBytes() {

@@ -69,7 +69,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         ending.upload().finish();
         close();
         long length = (long) ending.directory().blockBytes() + sealed.length;
-        shards.add(Directory.parse(sealed, length, ending.location()).describe(ending.location(), 0));
+        shards.add(ShardRecords.of(Directory.parse(sealed, length, ending.location()), ending.location(), 0));
     }
 
     private void buffer(byte[] bytes, int length) {

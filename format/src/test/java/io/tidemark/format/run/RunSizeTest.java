@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,26 @@ class RunSizeTest {
     }
 
     @Test
+    void keysWithALongSharedPrefixStillSplitIntoRanges() {
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(1 << 26, 1 << 20, 4096, 10_000, 0))) {
+            Supplier<byte[]> key = () -> ("/".repeat(2000) + random.nextInt()).getBytes(StandardCharsets.UTF_8);
+            List<Run> pieces = Stream.generate(() -> fixture.index(
+                            List.of(Stream.generate(key).limit(600).toList()), true))
+                    .limit(20)
+                    .toList();
+            List<List<Shard>> ranges = fixture.mergeRanges(pieces, 3);
+            assertThat(ranges)
+                    .hasSize(3)
+                    .allSatisfy(shards -> assertThat(
+                                    shards.stream().mapToInt(Shard::entries).sum())
+                            .isLessThan(8000));
+            Run merged =
+                    Run.merged(pieces, ranges.stream().flatMap(List::stream).toList());
+            assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+        }
+    }
+
+    @Test
     void longKeysDoNotMakeLongRecords() {
         try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT)) {
             Shard shard = fixture.build(List.of(new byte[100_000])).shards().get(0);
@@ -63,8 +84,7 @@ class RunSizeTest {
     void partsOfAnOverflowingSortAreDeleted() {
         try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(2000, 1 << 20, 64, 1000, 0))) {
             Run run = fixture.index(List.of(KeyShape.INTEGERS.keys(random, 1000)), false);
-            assertThat(run.shards()).hasSize(1);
-            assertThat(fixture.store.list("runs/", 100)).hasSize(1);
+            assertThat(fixture.store.list("runs/", 100)).hasSize(1).hasSameSizeAs(run.shards());
         }
     }
 
