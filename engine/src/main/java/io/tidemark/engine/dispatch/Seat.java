@@ -1,6 +1,5 @@
 package io.tidemark.engine.dispatch;
 
-import io.tidemark.engine.rpc.Message;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ final class Seat {
     long restUntilNanos;
 
     @Nullable
-    CompletableFuture<Message.Assignments> waitingPoll;
+    CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
     Seat(long nowNanos) {
         restUntilNanos = nowNanos;

@@ -9,7 +9,6 @@ import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -46,7 +45,7 @@ public final class TaskBoard {
 
     /** Cancelling the future withdraws the task. */
     public CompletableFuture<Result> submit(Task<?> task, TaskGroup group) {
-        Ticket ticket = new Ticket(group, Smile.write(task));
+        Ticket ticket = new Ticket(group, task);
         synchronized (this) {
             ticket.queued = true;
             queue(group.lane).addLast(ticket);
@@ -56,7 +55,7 @@ public final class TaskBoard {
     }
 
     public Message.Assignments poll(Message.Poll poll) {
-        CompletableFuture<Message.Assignments> reply = new CompletableFuture<>();
+        CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
         Seat seat;
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(scheduler.nanoTime()));
@@ -76,9 +75,12 @@ public final class TaskBoard {
         }
         scheduler.awaitDone(reply, POLL_WAIT);
         synchronized (this) {
-            reply.complete(new Message.Assignments(List.of()));
+            reply.complete(Map.of());
         }
-        return scheduler.await(reply);
+        return new Message.Assignments(scheduler.await(reply).entrySet().stream()
+                .map(lease -> new Message.Assignment(
+                        lease.getKey(), lease.getValue().group.lane != Lane.QUICK, Smile.write(lease.getValue().task)))
+                .toList());
     }
 
     public void report(Message.Report report) {
@@ -169,19 +171,19 @@ public final class TaskBoard {
             if (queues.values().stream().allMatch(Deque::isEmpty)) {
                 return;
             }
-            CompletableFuture<Message.Assignments> poll = seat.waitingPoll;
+            CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
             if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
                 continue;
             }
-            List<Message.Assignment> given = new ArrayList<>();
+            Map<Long, Ticket> given = new LinkedHashMap<>();
             for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
                 ticket.running++;
                 running[ticket.group.lane.ordinal()]++;
                 seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
-                given.add(new Message.Assignment(nextLeaseId++, ticket.group.lane != Lane.QUICK, ticket.task));
+                given.put(nextLeaseId++, ticket);
             }
             if (!given.isEmpty()) {
-                poll.complete(new Message.Assignments(given));
+                poll.complete(given);
             }
         }
     }

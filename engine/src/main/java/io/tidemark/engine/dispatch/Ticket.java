@@ -1,18 +1,20 @@
 package io.tidemark.engine.dispatch;
 
 import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.Task;
 import java.util.concurrent.CompletableFuture;
 
 /** A task from its submission until its first completion. Guarded by the board. */
 final class Ticket {
     final TaskGroup group;
-    final byte[] task;
+    // Encoded only when leased: the tasks of a round share their long list of commits.
+    final Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
     int running;
     int failures;
     boolean queued;
 
-    Ticket(TaskGroup group, byte[] task) {
+    Ticket(TaskGroup group, Task<?> task) {
         this.group = group;
         this.task = task;
     }
