@@ -1,6 +1,8 @@
 package io.tidemark.interop;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.bench.measure.Samples;
+import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
 import io.tidemark.bench.workload.Workload;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Option;
         description =
                 "Times stock Java writers that append to one table, on a new cluster or on Iceberg's JDBC catalog.")
 final class AppendBench implements Callable<Integer> {
+    private static final int TIMED_LOADS = 21;
     private static final TableIdentifier TABLE = TableIdentifier.of("default", "events");
 
     @Option(names = "--dir", required = true, description = "An empty folder for the cluster or the warehouse.")
@@ -92,16 +95,16 @@ final class AppendBench implements Callable<Integer> {
                 .build());
         try (TidemarkClient client = InteropBench.connect(cluster)) {
             List<String> urls = cluster.serverUrls();
-            AppendLoad load = start(
-                    workload,
-                    writer -> StockClients.connect(urls.get(writer % urls.size()), Map.of("warehouse", warehouse)));
+            IntFunction<Catalog> catalogs =
+                    writer -> StockClients.connect(urls.get(writer % urls.size()), Map.of("warehouse", warehouse));
+            AppendLoad load = start(workload, catalogs);
             load.awaitFinished(commits / 2);
             long startNanos = System.nanoTime();
             Index index = client.table(TABLE.name()).createIndex(IndexDefinition.of("by_id", "shipment_id"));
             long indexedRows = index.awaitReady().rowsTotal();
             double buildSeconds = (System.nanoTime() - startNanos) / 1e9;
             boolean exactUnderLoad = index.verify().exact();
-            ObjectNode report = load.finish();
+            ObjectNode report = load.finish().put("load_ms", medianLoadMillis(catalogs.apply(0)));
             long expected = key == TableShape.Key.NONE
                     ? load.committed().count()
                     : load.committed().map(workload::keyOf).distinct().count();
@@ -132,10 +135,21 @@ final class AppendBench implements Callable<Integer> {
         IntFunction<Catalog> catalogs =
                 _ -> CatalogUtil.loadCatalog(JdbcCatalog.class.getName(), "jdbc", options, null);
         AppendLoad load = start(workload, catalogs);
-        ObjectNode report = load.finish();
+        ObjectNode report = load.finish().put("load_ms", medianLoadMillis(catalogs.apply(0)));
         long rows = Long.parseLong(
                 catalogs.apply(0).loadTable(TABLE).currentSnapshot().summary().getOrDefault("total-records", "0"));
         return report.put("rows", rows).put("ok", rows == load.committed().count());
+    }
+
+    private static double medianLoadMillis(Catalog catalog) {
+        Samples loads = new Samples();
+        long startNanos = System.nanoTime();
+        for (int i = 0; i < TIMED_LOADS; i++) {
+            long called = System.nanoTime();
+            catalog.loadTable(TABLE);
+            loads.add(called);
+        }
+        return loads.within(new Window(startNanos, System.nanoTime())).p50();
     }
 
     private AppendLoad start(Workload workload, IntFunction<Catalog> catalogs) {

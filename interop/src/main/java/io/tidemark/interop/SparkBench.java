@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
 final class SparkBench implements Callable<Integer> {
     private static final int ROWS_PER_FILE = 131_072;
     private static final int WARMUPS = 3;
+    private static final int UPSERT_COMMITS = 20;
+    private static final int ROWS_PER_UPSERT = 9_000;
 
     @Option(names = "--dir", required = true, description = "An empty folder for the cluster.")
     private Path dir;
@@ -85,10 +87,29 @@ final class SparkBench implements Callable<Integer> {
                     "speedup",
                     report.at("/without_index/median_ms").asDouble()
                             / report.at("/with_index/median_ms").asDouble());
+            upsertUnchangedRows(table, workload, random);
+            spark.sql("REFRESH TABLE default.events");
+            report.set("with_index_after_upserts", time(spark, workload, random));
+            Spark.Result count = spark.sql("SELECT count(*) FROM default.events");
+            ok &= count.rows().equals(List.of(List.of(String.valueOf(rows))));
+            report.put("count_after_upserts_ms", count.millis());
             System.out.println(report.put("ok", ok));
             return ok ? 0 : 1;
         } finally {
             cluster.down();
+        }
+    }
+
+    /** Leaves dead rows in every file, and every answer as it was. */
+    private void upsertUnchangedRows(Table table, Workload workload, SplittableRandom random) {
+        for (int commit = 0; commit < UPSERT_COMMITS; commit++) {
+            table.writer()
+                    .write(
+                            "upsert-" + commit,
+                            random.longs(ROWS_PER_UPSERT, 0, rows)
+                                    .mapToObj(workload::row)
+                                    .toList())
+                    .instantOrThrow();
         }
     }
 
