@@ -1,0 +1,54 @@
+package io.tidemark.engine.read;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.core.Scheduler;
+/**
+ * Spreads the steps of lookups over threads. Steps that hit a cache take microseconds, so they stay on the caller's
+ * thread until they have proved slow. All lookups share one bound on further threads, and each always has its own, so a
+ * large answer cannot starve a point lookup.
+ */
+final class Fanout {
+    private static final Duration SLOW = Duration.ofMillis(1);
+
+    private final Scheduler scheduler;
+    private final ObjectStore store;
+    private int helpersBusy;
+
+    Fanout(Scheduler scheduler, ObjectStore store) {
+        this.scheduler = scheduler;
+        this.store = store;
+    }
+
+    <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> step) {
+        List<B> results = new ArrayList<>(inputs.size());
+        long start = scheduler.nanoTime();
+        while (results.size() < inputs.size()) {
+            int helpers = scheduler.since(start).compareTo(SLOW) < 0 ? 0 : borrow(inputs.size() - results.size() - 1);
+            if (helpers == 0) {
+                results.add(step.apply(inputs.get(results.size())));
+                continue;
+            }
+            try {
+                results.addAll(scheduler.map(inputs.subList(results.size(), inputs.size()), helpers + 1, step));
+            } finally {
+                giveBack(helpers);
+            }
+        }
+        return results;
+    }
+
+    // Half of what is free, so that the next lookup finds some too.
+    private synchronized int borrow(int wanted) {
+        int granted = Math.clamp(Math.ceilDiv(store.usefulParallelism() - helpersBusy, 2), 0, wanted);
+        helpersBusy += granted;
+        return granted;
+    }
+
+    private synchronized void giveBack(int helpers) {
+        helpersBusy -= helpers;
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidemark.node.cache;
+
+import java.util.Collections;
+import io.tidemark.store.cache.DiskCache;
+import java.time.Duration;
+import io.tidemark.store.Excerpt;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.ImportPolicy;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import io.tidemark.engine.Lifetime;
+import java.util.List;
+import io.tidemark.store.Locations;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectStore;
+import java.util.Optional;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.core.TidemarkException;
+/**
+ * A distant store behind the disk caches of all the servers. Each object is kept by one of them, so their caches add
+ * up. A keeper answers at once from its disk or reports a miss, and the asker then reads the store itself, so a slow
+ * store never makes a keeper look dead.
+ */
+public final class SharedCacheStore extends ForwardingStore {
+    private static final String PATH = "/internal/v1/cache";
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(250);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final int PROBES_PER_LISTING = 5;
+    /** Larger reads cost the store little for each byte. */
+    private static final long MAX_EXCERPT_BYTES = 4 << 20;
+
+    private static final int PARALLELISM_WHEN_COLD = 384;
+    private static final double MISS_SMOOTHING = 1.0 / 32;
+
+    record Found(List<byte @Nullable []> parts) {}
+
+    private final DiskCache disk;
+    private final Peers peers;
+    private final HttpTransport transport;
+    private final Lifetime lifetime;
+    private volatile double missRate = 1;
+
+    public SharedCacheStore(ObjectStore inner, DiskCache disk, String url, HttpTransport transport, Scheduler scheduler) {
+        super(inner);
+        this.disk = disk;
+        this.peers = new Peers(url, transport);
+        this.transport = transport;
+        this.lifetime = new Lifetime(scheduler);
+        ServerDirectory directory = new ServerDirectory(inner);
+        lifetime.repeat("Finding the servers that share the cache", PROBE_INTERVAL, () -> {
+            List<String> urls = directory.urls();
+            for (int i = 0; i < PROBES_PER_LISTING && lifetime.alive(); i++) {
+                peers.probe(urls, scheduler);
+                scheduler.sleep(PROBE_INTERVAL);
+            }
+        });
+    }
+
+    /** The keeper's end. It reads only what a table may hold: the tables' own objects, and files that may be imported. */
+    public Route route(ImportPolicy imports) {
+        return HttpTransport.route(PATH, message -> {
+            Excerpt excerpt = Smile.read(message, Excerpt.class);
+            String location = excerpt.extent().location();
+            boolean allowed = Locations.isUri(location) ? imports.allows(location) : location.startsWith(TablePaths.ALL);
+            return Smile.write(new Found(allowed && small(excerpt) ? disk.read(excerpt) : noneOf(excerpt)));
+        });
+    }
+
+    @Override
+    public List<byte[]> readParts(Excerpt excerpt, Scheduler scheduler) {
+        List<byte @Nullable []> cached = small(excerpt) ? cached(excerpt) : noneOf(excerpt);
+        List<Slice> missing = IntStream.range(0, cached.size())
+                .filter(i -> cached.get(i) == null)
+                .mapToObj(excerpt.parts()::get)
+                .toList();
+        missRate += ((missing.isEmpty() ? 0 : 1) - missRate) * MISS_SMOOTHING;
+        Iterator<byte[]> read = inner.readParts(excerpt.withParts(missing), scheduler).iterator();
+        return cached.stream().map(bytes -> bytes != null ? bytes : read.next()).toList();
+    }
+
+    /** Misses wait and hits compute, so many threads help only while there are misses. */
+    @Override
+    public int usefulParallelism() {
+        return Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD);
+    }
+
+    /** Leaves the store beneath it open. */
+    @Override
+    public void close() {
+        lifetime.end();
+        disk.close();
+    }
+
+    private List<byte @Nullable []> cached(Excerpt excerpt) {
+        Optional<String> keeper = peers.keeperOf(excerpt.extent().location());
+        if (keeper.isEmpty()) {
+            return disk.read(excerpt);
+        }
+        try {
+            return Smile.read(transport.call(keeper.get(), PATH, Smile.write(excerpt), PEER_TIMEOUT), Found.class).parts();
+        } catch (TidemarkException silent) {
+            peers.markSilent(keeper.get());
+            return noneOf(excerpt);
+        }
+    }
+
+    private static boolean small(Excerpt excerpt) {
+        return !excerpt.parts().isEmpty()
+                && excerpt.parts().stream().mapToDouble(Slice::length).sum() <= MAX_EXCERPT_BYTES;
+    }
+
+    private static List<byte @Nullable []> noneOf(Excerpt excerpt) {
+        return Collections.nCopies(excerpt.parts().size(), null);
+    }
+}

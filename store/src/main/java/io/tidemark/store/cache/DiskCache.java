@@ -1,0 +1,172 @@
+package io.tidemark.store.cache;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import io.tidemark.store.Excerpt;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectStore;
+import java.util.Objects;
+import io.tidemark.core.Scheduler;
+import java.util.Set;
+import io.tidemark.store.Slice;
+import java.util.stream.Stream;
+import io.tidemark.core.TidemarkException;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Blocks of a distant store on the local disk. It never makes a reader wait for the store: a miss is reported as one,
+ * and the block is fetched in the background. It starts empty, and a file that is lost or changed is only a miss.
+ */
+public final class DiskCache implements AutoCloseable {
+    /** Cached rows may be personal data that has since been erased. */
+    public static final Duration LONGEST_STAY = Duration.ofDays(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
+    private static final int PARALLEL_FILLS = 8;
+    /** A full cache takes a block only after so many recent misses, or reads with no pattern would refill it for ever. */
+    private static final int MISSES_TO_DISPLACE = 4;
+
+    private static final int RECENT_MISSES = 4096;
+    private static final int FILE_OVERHEAD_BYTES = 4096;
+
+    private final Path folder;
+    private final long budgetBytes;
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final Cache<BlockId, BlockFile> blocks;
+    private final Cache<BlockId, Integer> misses;
+    private final Set<BlockId> filling = new HashSet<>();
+    private final AtomicLong nextFile = new AtomicLong();
+    private final AtomicBoolean warned = new AtomicBoolean();
+
+    /** The folder is the cache's alone. Whatever is in it is deleted. */
+    public DiskCache(Path folder, long budgetBytes, ObjectStore store, Scheduler scheduler) {
+        this.folder = folder;
+        this.budgetBytes = budgetBytes;
+        this.store = store;
+        this.scheduler = scheduler;
+        this.misses = Caffeine.newBuilder().executor(Runnable::run).maximumSize(RECENT_MISSES).build();
+        this.blocks = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .scheduler(com.github.benmanes.caffeine.cache.Scheduler.systemScheduler())
+                .expireAfterWrite(LONGEST_STAY)
+                .maximumWeight(budgetBytes)
+                .weigher((BlockId id, BlockFile file) -> file.length() + FILE_OVERHEAD_BYTES)
+                .removalListener((@Nullable BlockId id, @Nullable BlockFile file, RemovalCause cause) ->
+                        delete(Objects.requireNonNull(file).path()))
+                .build();
+        empty();
+    }
+
+    /** The bytes of each part, or null for one that is not cached. */
+    public List<byte @Nullable []> read(Excerpt excerpt) {
+        List<byte @Nullable []> found = new ArrayList<>();
+        for (Slice part : excerpt.parts()) {
+            byte[] bytes = new byte[Math.toIntExact(part.length())];
+            boolean whole = true;
+            for (BlockId block : BlockId.under(excerpt, part)) {
+                whole &= copy(block, part, bytes);
+            }
+            found.add(whole ? bytes : null);
+        }
+        return found;
+    }
+
+    public long usedBytes() {
+        return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        blocks.invalidateAll();
+    }
+
+    private boolean copy(BlockId block, Slice part, byte[] target) {
+        BlockFile file = blocks.getIfPresent(block);
+        if (file == null) {
+            noteMiss(block);
+            return false;
+        }
+        long partStart = part.offset() - block.slice().offset();
+        int from = (int) Math.max(0, partStart);
+        try {
+            file.read(from, (int) Math.min(file.length(), partStart + part.length()), target, (int) (from - partStart));
+            return true;
+        } catch (IOException lost) {
+            blocks.asMap().remove(block, file);
+            return false;
+        }
+    }
+
+    private void noteMiss(BlockId block) {
+        boolean room = usedBytes() + (long) PARALLEL_FILLS * BlockId.BYTES <= budgetBytes;
+        if ((room || misses.asMap().merge(block, 1, Integer::sum) >= MISSES_TO_DISPLACE) && claim(block)) {
+            scheduler.start(() -> {
+                try {
+                    fill(block);
+                } finally {
+                    release(block);
+                }
+            });
+        }
+    }
+
+    private synchronized boolean claim(BlockId block) {
+        return filling.size() < PARALLEL_FILLS && filling.add(block);
+    }
+
+    private synchronized void release(BlockId block) {
+        filling.remove(block);
+    }
+
+    private void fill(BlockId block) {
+        Path path = folder.resolve(Long.toString(nextFile.getAndIncrement()));
+        try {
+            byte[] bytes = store.read(block.slice(), block.etag());
+            // Anyone may empty the node's folder at any time.
+            Files.createDirectories(folder);
+            blocks.put(block, BlockFile.write(path, bytes));
+            misses.invalidate(block);
+        } catch (TidemarkException e) {
+            LOG.debug("Cannot cache {}; the reader that missed it reports its own errors", block, e);
+        } catch (IOException e) {
+            delete(path);
+            warnOnce(e);
+        }
+    }
+
+    private void empty() {
+        if (Files.isDirectory(folder)) {
+            try (Stream<Path> files = Files.list(folder)) {
+                files.forEach(this::delete);
+            } catch (IOException e) {
+                warnOnce(e);
+            }
+        }
+    }
+
+    private void delete(Path path) {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            warnOnce(e);
+        }
+    }
+
+    private void warnOnce(IOException problem) {
+        if (warned.compareAndSet(false, true)) {
+            LOG.warn("Cannot use the disk cache in {}, so lookups may be slower: {}", folder, problem.toString());
+        }
+    }
+}
