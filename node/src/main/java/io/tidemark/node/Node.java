@@ -9,6 +9,7 @@ import io.tidemark.engine.worker.Worker;
 import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
 import io.tidemark.node.api.Spool;
+import io.tidemark.node.cache.SharedCacheStore;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
@@ -20,9 +21,11 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreProbe;
 import io.tidemark.store.Stores;
+import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.DelayedStore;
 import io.tidemark.store.wrapper.HedgedStore;
+import io.tidemark.store.wrapper.NearStore;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,14 +99,25 @@ public final class Node implements AutoCloseable {
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
-        ObjectStore store = remote && options.role.serves() ? new HedgedStore(counted, scheduler) : counted;
+        ImportPolicy imports = cluster.importPolicy(options.allowed());
+        ObjectStore store = remote ? counted : new NearStore(counted);
+        if (remote && options.role.serves()) {
+            store = new HedgedStore(counted, scheduler);
+            if (options.dir != null && options.diskCacheBytes() > 0) {
+                DiskCache disk =
+                        new DiskCache(options.dir.resolve("cache"), options.diskCacheBytes(), counted, scheduler);
+                SharedCacheStore shared = new SharedCacheStore(store, disk, url, transport, scheduler);
+                stops.push(shared::close);
+                routes.add(shared.route(imports));
+                store = shared;
+            }
+        }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
         metrics.watch(counted, cache);
         NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings);
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         if (options.role.serves()) {
-            ImportPolicy imports = cluster.importPolicy(options.allowed());
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
             Server server = new Server(context, url, imports);

@@ -70,6 +70,12 @@ public final class NodeOptions {
     @Option(names = "--cache-mib", paramLabel = "MIB", description = "Memory for caches. Default: a share of the heap.")
     private @Nullable Long cacheMib;
 
+    @Option(
+            names = "--disk-cache-mib",
+            paramLabel = "MIB",
+            description = "Space in --dir for a server's share of the cache of an S3 store. Default: ${DEFAULT-VALUE}.")
+    private long diskCacheMib = 4096;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting of the background work.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
@@ -130,6 +136,13 @@ public final class NodeOptions {
             throw ErrorCode.INVALID.error("Invalid cache size " + cacheMib + ": it cannot be negative");
         }
         return cacheMib != null ? cacheMib << 20 : Runtime.getRuntime().maxMemory() / (role.works() ? 8 : 3);
+    }
+
+    long diskCacheBytes() {
+        if (diskCacheMib < 0) {
+            throw ErrorCode.INVALID.error("Invalid disk cache size " + diskCacheMib + ": it cannot be negative");
+        }
+        return diskCacheMib << 20;
     }
 
     InetSocketAddress address() {

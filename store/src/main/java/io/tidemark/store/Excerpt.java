@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Small parts of immutable bytes, for a read whose neighbours are likely to be wanted later.
  *

@@ -36,6 +36,13 @@ public final class ImportPolicy {
         return location;
     }
 
+    /** Whether this is what {@link #check} returns for some file. */
+    public boolean allows(String location) {
+        return isInside(location, allowed)
+                && !isInside(location, own)
+                && canonical(location).equals(Optional.of(location));
+    }
+
     /**
      * The checked location of a file, or those of the files below a folder. Names that start with a dot or an
      * underscore are left out, as Spark and Hive use them for markers and unfinished work.

@@ -2,6 +2,8 @@ package io.tidemark.store;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,30 @@ public interface ObjectStore extends AutoCloseable {
     void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset);
 
     default byte[] read(Slice slice) {
+        return read(slice, null);
+    }
+
+    default byte[] read(Slice slice, @Nullable String etag) {
         byte[] bytes = new byte[Math.toIntExact(slice.length())];
-        read(slice, null, bytes, 0);
+        read(slice, etag, bytes, 0);
         return bytes;
+    }
+
+    /** The bytes of each part, as windows on arrays. Lookups read this way, so a cache answers it where there is one. */
+    default List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
+        return JoinedReads.DISTANT.read(this, excerpt.etag(), excerpt.parts(), scheduler);
+    }
+
+    /** As {@link #readParts}, for one part of an extent of the store's own. */
+    default byte[] readPart(Slice extent, long relativeOffset, long length, Scheduler scheduler) {
+        Excerpt excerpt = new Excerpt(extent, null, List.of(extent.slice(relativeOffset, length)));
+        // A lone part shares its array with no other.
+        return readParts(excerpt, scheduler).get(0).array();
+    }
+
+    /** How many threads of lookups can usefully read at once. */
+    default int usefulParallelism() {
+        return 128;
     }
 
     /** For unique names only. */

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
 final class CandidateFinder {
-    private static final int PARALLEL_READS = 32;
-
     private final TableView view;
     private final Index index;
     private final ReadTrace trace;
@@ -35,14 +33,12 @@ final class CandidateFinder {
         if (remaining.ranges().isEmpty()) {
             return;
         }
-        for (StoredRun run : index.coverage().runs().values()) {
-            search(run, window);
-        }
+        view.fanout().map(List.copyOf(index.coverage().runs().values()), run -> search(run, window));
         List<DataFile> debt = index.coverage().debt().stream()
                 .map(view::file)
                 .filter(Objects::nonNull)
                 .toList();
-        view.readers().scheduler().map(debt, PARALLEL_READS, file -> scan(file, window));
+        view.fanout().map(debt, file -> scan(file, window));
     }
 
     /**
@@ -84,10 +80,11 @@ final class CandidateFinder {
         return true;
     }
 
-    private void search(StoredRun stored, AddressWindow window) {
+    private long search(StoredRun stored, AddressWindow window) {
         long reads = view.readers().runs().find(index.spec().layout(), stored.run(), remaining.ranges(), window);
         trace.readIndex(
                 reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
+        return reads;
     }
 
     private DataFile scan(DataFile file, AddressWindow window) {

@@ -1,11 +1,12 @@
 package io.tidemark.engine.read;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
 /**
  * Spreads the steps of lookups over threads. Steps that hit a cache take microseconds, so they stay on the caller's
  * thread until they have proved slow. All lookups share one bound on further threads, and each always has its own, so a

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns candidates into rows. It drops the dead ones, and those that only share a hash with what was asked for. */
 final class RowFetcher {
-    private static final int PARALLEL_FILES = 32;
-
     @SuppressWarnings("ArrayRecordComponent")
     private record Candidates(DataFile file, int[] positions) {}
 
@@ -48,7 +46,7 @@ final class RowFetcher {
 
     /** Addresses must ascend, and name files that are in the table. */
     List<Row> fetch(long[] addresses) {
-        List<Fetched> fetched = view.readers().scheduler().map(byFile(addresses), PARALLEL_FILES, this::fetch);
+        List<Fetched> fetched = view.fanout().map(byFile(addresses), this::fetch);
         view.liveness().confirm(fetched.stream().map(Fetched::check).toList());
         List<Row> live = new ArrayList<>();
         for (Fetched ofFile : fetched) {

@@ -26,12 +26,14 @@ import org.roaringbitmap.RoaringBitmap;
 /** Answers the reads of one table at any retained instant. It holds the table's tail, so a server keeps one. */
 public final class TableReader {
     private final Readers readers;
+    private final Fanout fanout;
     private final TableSource source;
     private final Recovery recovery;
     private final RollingTail tail;
 
     public TableReader(NodeContext context, TableSource source) {
         this.readers = Readers.of(context);
+        this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = source;
         this.recovery = new Recovery(source);
         this.tail = new RollingTail(readers.tailLoader(), context.scheduler());
@@ -137,7 +139,7 @@ public final class TableReader {
     }
 
     private TableView view(TableState state, long instant) {
-        return TableView.of(readers, tail, state, instant);
+        return TableView.of(readers, fanout, tail, state, instant);
     }
 
     private static Index ready(Index index) {

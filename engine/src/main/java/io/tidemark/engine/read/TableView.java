@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
-record TableView(Readers readers, TableState state, long instant, Liveness liveness) {
-    static TableView of(Readers readers, RollingTail rolling, TableState state, long instant) {
+record TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
+    static TableView of(Readers readers, Fanout fanout, RollingTail rolling, TableState state, long instant) {
         state.checkReadable(instant);
         Long lastCommit = state.tail().commits().floorKey(instant);
         long lastWrite = lastCommit == null ? 0 : lastCommit;
@@ -26,7 +26,11 @@ record TableView(Readers readers, TableState state, long instant, Liveness liven
                 lastWrite,
                 (after, through) -> Readers.partsOf(state.tail().between(after, through)));
         return new TableView(
-                readers, state, instant, new Liveness(readers, state.schema().keyColumns(), tail, lastWrite));
+                readers,
+                fanout,
+                state,
+                instant,
+                new Liveness(readers, state.schema().keyColumns(), tail, lastWrite));
     }
 
     /** The state's tail has every commit after this instant, and none before. */

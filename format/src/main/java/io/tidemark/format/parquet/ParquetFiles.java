@@ -80,7 +80,7 @@ public final class ParquetFiles {
                 () -> readFooter(file, source),
                 Footer::sizeInBytes);
         return new ParquetReader(
-                new OpenFile(file, source.footerChecksum(), footer, scheduler, cache), source.binding());
+                new OpenFile(file, source.size(), source.footerChecksum(), footer, scheduler, cache), source.binding());
     }
 
     public List<FileField> fieldsOf(String location) {

@@ -9,8 +9,10 @@ import java.util.regex.Pattern;
 
 /** Where a table keeps its objects, other than its log. */
 public record TablePaths(String tableId) {
+    public static final String ALL = "tables/";
+
     public String root() {
-        return "tables/" + tableId + "/";
+        return ALL + tableId + "/";
     }
 
     public String uploads() {

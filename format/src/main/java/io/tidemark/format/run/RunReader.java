@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds entries in runs. Entries of dropped files are left out, and consumers are called on the caller's thread. */
@@ -166,13 +165,15 @@ public final class RunReader {
     private ShardReader.Chunk read(Stretch stretch) {
         ShardReader shard = stretch.shard();
         Directory directory = shard.directory();
-        Supplier<ShardReader.Chunk> read = () -> shard.read(store, stretch.from(), stretch.to(), byte[]::new);
         if (shard.inMemory()
                 || directory.start(stretch.to()) - directory.start(stretch.from()) > MAX_CACHED_READ_BYTES) {
-            return read.get();
+            return shard.read(store, stretch.from(), stretch.to(), byte[]::new);
         }
         ChunkKey key = new ChunkKey(shard.slice(), directory.checksum(), stretch.from(), stretch.to());
-        return cache.get(key, read, chunk -> chunk.bytes().length);
+        return cache.get(
+                key,
+                () -> shard.readExcerpt(store, scheduler, stretch.from(), stretch.to()),
+                chunk -> chunk.bytes().length);
     }
 
     /** Turns blocks into row addresses. */

@@ -3,6 +3,7 @@ package io.tidemark.format.run;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.Arrays;
@@ -110,6 +111,13 @@ public final class ShardReader {
         byte[] bytes = buffers.apply(length);
         store.read(slice.slice(offset, length), null, bytes, 0);
         return checked(new Chunk(bytes, offset, from, to));
+    }
+
+    /** As {@link #read}, through the store's cache if it has one. */
+    Chunk readExcerpt(ObjectStore store, Scheduler scheduler, int from, int to) {
+        int offset = directory.start(from);
+        return checked(
+                new Chunk(store.readPart(slice, offset, directory.start(to) - offset, scheduler), offset, from, to));
     }
 
     private Chunk checked(Chunk chunk) {

@@ -2,6 +2,7 @@ package io.tidemark.format.tail;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.ObjectStore;
@@ -23,9 +24,11 @@ public final class KeySetReader {
     private record BlockKey(Slice slice, int block) {}
 
     private final ObjectStore store;
+    private final Scheduler scheduler;
     private final ReadCache cache;
 
-    public KeySetReader(ObjectStore store, ReadCache cache) {
+    public KeySetReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this.scheduler = scheduler;
         this.store = store;
         this.cache = cache;
     }
@@ -85,7 +88,10 @@ public final class KeySetReader {
     private KeyBatch cachedBlock(KeysRef keys, long[] starts, int block) {
         return cache.get(
                 new BlockKey(keys.slice(), block),
-                () -> open(keys, block, read(keys, starts[block], starts[block + 1] - starts[block])),
+                () -> open(
+                        keys,
+                        block,
+                        store.readPart(keys.slice(), starts[block], starts[block + 1] - starts[block], scheduler)),
                 batch -> batch.bytes().length + (long) batch.count() * Integer.BYTES);
     }
 
@@ -111,7 +117,7 @@ public final class KeySetReader {
         starts[0] = offset + length;
         for (int i = 1; i < starts.length; i++) {
             starts[i] = starts[0] + ends.getLong();
-            if (starts[i] <= starts[i - 1]) {
+            if (starts[i] <= starts[i - 1] || starts[i] > keys.slice().length()) {
                 throw new DamagedObjectException(keys.slice().location(), "its blocks of keys are out of order");
             }
         }

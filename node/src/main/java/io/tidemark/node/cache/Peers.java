@@ -1,13 +1,15 @@
 package io.tidemark.node.cache;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.node.http.HttpTransport;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import io.tidemark.core.Scheduler;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * The servers that share a cache, and which of them keeps each object. The choice is by rendezvous hashing among those
  * that answer, so a server that comes or goes moves only its own share. Servers that disagree only miss more.
@@ -40,11 +42,16 @@ final class Peers {
 
     void probe(List<String> urls, Scheduler scheduler) {
         answering.retainAll(urls);
-        List<String> silent = urls.stream().filter(url -> !url.equals(self) && !answering.contains(url)).toList();
+        List<String> silent = urls.stream()
+                .filter(url -> !url.equals(self) && !answering.contains(url))
+                .toList();
         scheduler.map(silent, silent.size(), url -> transport.healthy(url, PROBE_TIMEOUT) && answering.add(url));
     }
 
     private static long weight(String url, String location) {
-        return KeyHash.of(ByteBuffer.allocate(Long.BYTES).putInt(url.hashCode()).putInt(location.hashCode()).array());
+        return KeyHash.of(ByteBuffer.allocate(Long.BYTES)
+                .putInt(url.hashCode())
+                .putInt(location.hashCode())
+                .array());
     }
 }

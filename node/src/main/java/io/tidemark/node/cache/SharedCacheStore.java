@@ -1,25 +1,29 @@
 package io.tidemark.node.cache;
 
-import java.util.Collections;
-import io.tidemark.store.cache.DiskCache;
-import java.time.Duration;
-import io.tidemark.store.Excerpt;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.ImportPolicy;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import io.tidemark.engine.Lifetime;
-import java.util.List;
-import io.tidemark.store.Locations;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
-import java.util.Optional;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.rpc.ServerDirectory;
-import io.tidemark.store.Slice;
-import io.tidemark.timeline.log.Smile;
-import io.tidemark.format.part.TablePaths;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.Route;
+import io.tidemark.store.Excerpt;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.cache.DiskCache;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.log.Smile;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A distant store behind the disk caches of all the servers. Each object is kept by one of them, so their caches add
  * up. A keeper answers at once from its disk or reports a miss, and the asker then reads the store itself, so a slow
@@ -44,7 +48,8 @@ public final class SharedCacheStore extends ForwardingStore {
     private final Lifetime lifetime;
     private volatile double missRate = 1;
 
-    public SharedCacheStore(ObjectStore inner, DiskCache disk, String url, HttpTransport transport, Scheduler scheduler) {
+    public SharedCacheStore(
+            ObjectStore inner, DiskCache disk, String url, HttpTransport transport, Scheduler scheduler) {
         super(inner);
         this.disk = disk;
         this.peers = new Peers(url, transport);
@@ -65,21 +70,25 @@ public final class SharedCacheStore extends ForwardingStore {
         return HttpTransport.route(PATH, message -> {
             Excerpt excerpt = Smile.read(message, Excerpt.class);
             String location = excerpt.extent().location();
-            boolean allowed = Locations.isUri(location) ? imports.allows(location) : location.startsWith(TablePaths.ALL);
+            boolean allowed =
+                    Locations.isUri(location) ? imports.allows(location) : location.startsWith(TablePaths.ALL);
             return Smile.write(new Found(allowed && small(excerpt) ? disk.read(excerpt) : noneOf(excerpt)));
         });
     }
 
     @Override
-    public List<byte[]> readParts(Excerpt excerpt, Scheduler scheduler) {
+    public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
         List<byte @Nullable []> cached = small(excerpt) ? cached(excerpt) : noneOf(excerpt);
         List<Slice> missing = IntStream.range(0, cached.size())
                 .filter(i -> cached.get(i) == null)
                 .mapToObj(excerpt.parts()::get)
                 .toList();
         missRate += ((missing.isEmpty() ? 0 : 1) - missRate) * MISS_SMOOTHING;
-        Iterator<byte[]> read = inner.readParts(excerpt.withParts(missing), scheduler).iterator();
-        return cached.stream().map(bytes -> bytes != null ? bytes : read.next()).toList();
+        Iterator<ByteBuffer> read =
+                inner.readParts(excerpt.withParts(missing), scheduler).iterator();
+        return cached.stream()
+                .map(bytes -> bytes != null ? ByteBuffer.wrap(bytes) : read.next())
+                .toList();
     }
 
     /** Misses wait and hits compute, so many threads help only while there are misses. */
@@ -101,7 +110,8 @@ public final class SharedCacheStore extends ForwardingStore {
             return disk.read(excerpt);
         }
         try {
-            return Smile.read(transport.call(keeper.get(), PATH, Smile.write(excerpt), PEER_TIMEOUT), Found.class).parts();
+            return Smile.read(transport.call(keeper.get(), PATH, Smile.write(excerpt), PEER_TIMEOUT), Found.class)
+                    .parts();
         } catch (TidemarkException silent) {
             peers.markSilent(keeper.get());
             return noneOf(excerpt);

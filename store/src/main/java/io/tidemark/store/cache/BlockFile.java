@@ -1,12 +1,12 @@
 package io.tidemark.store.cache;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.tidemark.core.Envelope;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /** A cached block in a file of its own. The checksums of its pages stay in memory, so the disk is never trusted. */
 @SuppressWarnings("ArrayRecordComponent")

@@ -1,10 +1,11 @@
 package io.tidemark.store.cache;
 
-import java.util.ArrayList;
 import io.tidemark.store.Excerpt;
+import io.tidemark.store.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.store.Slice;
+
 /** One of the equal blocks into which a cache divides an extent. The last may be shorter. */
 record BlockId(Slice extent, @Nullable String etag, long number) {
     static final int BYTES = 1 << 20;

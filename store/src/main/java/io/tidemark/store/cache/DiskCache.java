@@ -1,28 +1,28 @@
 package io.tidemark.store.cache;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import io.tidemark.store.Excerpt;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
-import java.util.Objects;
-import io.tidemark.core.Scheduler;
-import java.util.Set;
-import io.tidemark.store.Slice;
-import java.util.stream.Stream;
-import io.tidemark.core.TidemarkException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Excerpt;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocks of a distant store on the local disk. It never makes a reader wait for the store: a miss is reported as one,
@@ -56,7 +56,10 @@ public final class DiskCache implements AutoCloseable {
         this.budgetBytes = budgetBytes;
         this.store = store;
         this.scheduler = scheduler;
-        this.misses = Caffeine.newBuilder().executor(Runnable::run).maximumSize(RECENT_MISSES).build();
+        this.misses = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(RECENT_MISSES)
+                .build();
         this.blocks = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .scheduler(com.github.benmanes.caffeine.cache.Scheduler.systemScheduler())

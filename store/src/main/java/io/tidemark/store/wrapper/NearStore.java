@@ -1,11 +1,16 @@
 package io.tidemark.store.wrapper;
 
-import io.tidemark.store.Excerpt;
-import java.util.List;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.Excerpt;
+import io.tidemark.store.JoinedReads;
+import io.tidemark.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** A store that answers in microseconds, such as a local folder. More threads would only fight over the cores. */
 public final class NearStore extends ForwardingStore {
+    private static final JoinedReads IN_TURN = new JoinedReads(16 << 10, 1);
+
     public NearStore(ObjectStore inner) {
         super(inner);
     }
@@ -16,7 +21,7 @@ public final class NearStore extends ForwardingStore {
     }
 
     @Override
-    public List<byte[]> readParts(Excerpt excerpt, Scheduler scheduler) {
-        return excerpt.parts().stream().map(part -> read(part, excerpt.etag())).toList();
+    public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
+        return IN_TURN.read(inner, excerpt.etag(), excerpt.parts(), scheduler);
     }
 }

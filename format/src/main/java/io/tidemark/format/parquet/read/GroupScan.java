@@ -78,7 +78,7 @@ final class GroupScan {
 
     private void loadAhead() {
         List<Group> groups = file.footer().groups();
-        RangeReads reads = new RangeReads(file.stored());
+        RangeReads reads = new RangeReads(file);
         List<Loaded> batch = new ArrayList<>();
         long bytes = 0;
         for (Group group : groups.subList(nextGroup, groups.size())) {
@@ -98,7 +98,7 @@ final class GroupScan {
                             .toList()));
         }
         release();
-        buffers = reads.read(file.scheduler(), 0, Buffers::take);
+        buffers = reads.readInBulk(Buffers::take);
         loaded.addAll(batch);
         nextGroup += batch.size();
     }

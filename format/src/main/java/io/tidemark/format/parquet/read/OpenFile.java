@@ -6,4 +6,5 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
 
 /** A file whose footer has been checked, and the means to read it. */
-public record OpenFile(StoredFile stored, int footerChecksum, Footer footer, Scheduler scheduler, ReadCache cache) {}
+public record OpenFile(
+        StoredFile stored, long size, int footerChecksum, Footer footer, Scheduler scheduler, ReadCache cache) {}

@@ -7,9 +7,6 @@ import java.util.List;
 
 /** Rows by position. With the footer cached this takes two rounds of parallel reads, and one once indexes are too. */
 public final class RowFetch {
-    /** On MinIO a request costs about as much as this many bytes; on a slower store, more. */
-    private static final int MAX_GAP_BYTES = 256 << 10;
-
     private static final int PARALLEL_GROUPS = 4;
     private static final int PARALLEL_SCANS = 8;
 
@@ -62,15 +59,15 @@ public final class RowFetch {
             columns.add(new ColumnFetch(
                     file, wanted.group().chunks().get(source.leaf().index())));
         }
-        RangeReads indexReads = new RangeReads(file.stored());
+        RangeReads indexReads = new RangeReads(file);
         columns.forEach(column -> column.requestIndex(indexReads));
-        indexReads.read(file.scheduler(), MAX_GAP_BYTES);
+        indexReads.readAsExcerpt();
         file.scheduler()
                 .map(columns.stream().filter(ColumnFetch::needsScan).toList(), PARALLEL_SCANS, ColumnFetch::index);
 
-        RangeReads pageReads = new RangeReads(file.stored());
+        RangeReads pageReads = new RangeReads(file);
         columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
-        pageReads.read(file.scheduler(), MAX_GAP_BYTES);
+        pageReads.readAsExcerpt();
         return assemble(columns, wanted.rows());
     }
 
