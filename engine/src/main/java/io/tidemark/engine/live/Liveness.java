@@ -1,5 +1,6 @@
 package io.tidemark.engine.live;
 
+
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;

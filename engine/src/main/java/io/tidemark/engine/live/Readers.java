@@ -1,5 +1,7 @@
 package io.tidemark.engine.live;
 
+import io.tidemark.format.schema.Column;
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -18,10 +20,15 @@ import java.util.List;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
-        Scheduler scheduler, ParquetFiles parquet, RunReader runs, VectorReader vectors, KeySetReader keySets) {
+        Scheduler scheduler, ReadCache cache, ParquetFiles parquet, RunReader runs, VectorReader vectors, KeySetReader keySets) {
+    /** Takes a row's key, which is {@code bytes[start, end)} until it returns. */
+    public interface KeyVisitor {
+        void visit(int position, byte[] bytes, int start, int end);
+    }
+
     public static Readers of(NodeContext context) {
         return new Readers(
-                context.scheduler(),
+                context.scheduler(), context.cache(),
                 context.parquet(),
                 new RunReader(context.store(), context.scheduler(), context.cache()),
                 new VectorReader(context.store(), context.cache()),
@@ -31,6 +38,16 @@ public record Readers(
     public DeletionVector vector(DataFile file) {
         VectorRef stored = file.vector();
         return stored == null ? DeletionVector.EMPTY : vectors.read(stored.slice());
+    }
+
+    public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
+        int[] rowsBefore = {0};
+        parquet.open(file.source()).readKeys(columns, keys -> {
+            for (int i = 0; i < keys.count(); i++) {
+                visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+            }
+            rowsBefore[0] += keys.count();
+        });
     }
 
     public TailLoader tailLoader() {

@@ -90,14 +90,7 @@ final class CandidateFinder {
     private DataFile scan(DataFile file, AddressWindow window) {
         if (window.wants(file.id())) {
             trace.scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
-            int[] position = {0};
-            view.readers().parquet().open(file.source()).readKeys(index.spec().columns(), keys -> {
-                for (int i = 0; i < keys.count(); i++, position[0]++) {
-                    if (remaining.contains(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1])) {
-                        window.accept(file.id(), position[0]);
-                    }
-                }
-            });
+            new DebtScan(view.readers(), index.spec(), remaining).find(file, position -> window.accept(file.id(), position));
         }
         return file;
     }

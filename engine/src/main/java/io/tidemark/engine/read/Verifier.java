@@ -84,15 +84,7 @@ final class Verifier {
             if (duplicates != null) {
                 dead[firstFile + i] = deadRows;
             }
-            view.readers()
-                    .parquet()
-                    .open(group.get(i).source())
-                    .readKeys(index.spec().columns(), keys -> {
-                        for (int k = 0; k < keys.count(); k++) {
-                            found.add(file, KeyHash.of(keys.bytes(), keys.offsets()[k], keys.offsets()[k + 1]), (int)
-                                    found.count(file));
-                        }
-                    });
+            view.readers().forEachKey(group.get(i), index.spec().columns(), (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
         }
         inData.addAll(found, firstFile);
         return group;

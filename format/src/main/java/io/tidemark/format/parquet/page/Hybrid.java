@@ -1,4 +1,5 @@
 package io.tidemark.format.parquet.page;
+import java.util.Objects;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -27,9 +28,7 @@ public final class Hybrid {
 
     /** Throws if the data is short or holds a value above {@code maxValue}. */
     static void decode(ByteBuffer data, int bitWidth, int[] target, int count, int maxValue) {
-        if (bitWidth < 0 || bitWidth > Integer.SIZE) {
-            throw new IllegalArgumentException("values cannot be " + bitWidth + " bits wide");
-        }
+        checkWidth(bitWidth);
         for (int done = 0; done < count; ) {
             int header = varint(data);
             boolean packed = (header & 1) == 1;
@@ -45,7 +44,42 @@ public final class Hybrid {
         for (int i = 0; i < count; i++) {
             outOfRange |= target[i] | (maxValue - target[i]);
         }
-        if (outOfRange < 0) {
+        checkRange(outOfRange, maxValue);
+    }
+
+    /** One value, found by stepping over the runs before it. Throws as {@link #decode} does. */
+    static int valueAt(ByteBuffer encoded, int bitWidth, int index, int maxValue) {
+        checkWidth(bitWidth);
+        ByteBuffer data = encoded.duplicate();
+        for (long left = index; ; ) {
+            int header = varint(data);
+            boolean packed = (header & 1) == 1;
+            long length = (header >>> 1) * (packed ? 8L : 1L);
+            if (left < length) {
+                int value = packed ? packedValue(data, bitWidth, left) : repeatedValue(data, bitWidth);
+                checkRange(value | (maxValue - value), maxValue);
+                return value;
+            }
+            data.position(Math.toIntExact(data.position() + (packed ? length * bitWidth / 8 : (bitWidth + 7) / 8)));
+            left -= length;
+        }
+    }
+
+    private static int packedValue(ByteBuffer data, int bitWidth, long index) {
+        long bit = index * bitWidth;
+        int at = Math.toIntExact(data.position() + (bit >>> 3));
+        Objects.checkFromIndexSize(at, ((bit & 7) + bitWidth + 7) / 8, data.limit());
+        return (int) ((LittleEndian.getUpTo8(data.array(), at, Long.BYTES) >>> (bit & 7)) & ((1L << bitWidth) - 1));
+    }
+
+    private static void checkWidth(int bitWidth) {
+        if (bitWidth < 0 || bitWidth > Integer.SIZE) {
+            throw new IllegalArgumentException("values cannot be " + bitWidth + " bits wide");
+        }
+    }
+
+    private static void checkRange(int negativeIfOutside, int maxValue) {
+        if (negativeIfOutside < 0) {
             throw new IllegalArgumentException("a level or dictionary id is above " + maxValue);
         }
     }

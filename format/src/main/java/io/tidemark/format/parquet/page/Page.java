@@ -1,4 +1,5 @@
 package io.tidemark.format.parquet.page;
+import java.nio.ByteBuffer;
 
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,17 @@ public final class Page {
     int count;
     int valueCount;
     int rowsStarted;
+
+    /** While set, dictionary ids stay packed, and {@link #slot} finds each one by itself. */
+    boolean fewValuesWanted;
+
+    @Nullable ByteBuffer packedIds;
+    int idBitWidth;
+
+    /** Makes later pages cheap to open, and their values dear to read. */
+    public void expectFewReads(boolean few) {
+        fewValuesWanted = few;
+    }
 
     public int count() {
         return count;
@@ -60,7 +72,10 @@ public final class Page {
 
     /** Where in {@link #values} the page's n-th value is. */
     public int slot(int value) {
-        return dictionary != null ? ids[value] : value;
+        if (dictionary == null) {
+            return value;
+        }
+        return packedIds == null ? ids[value] : Hybrid.valueAt(packedIds, idBitWidth, value, dictionary.count() - 1);
     }
 
     int rowsStarted() {

@@ -137,9 +137,12 @@ final class PageDecoder {
             case PLAIN -> plain(leaf, data, count, page.plain);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> {
                 page.dictionary = Objects.requireNonNull(dictionary, "its dictionary is missing");
-                page.ids = Page.atLeast(page.ids, count);
-                int bitWidth = data.get();
-                Hybrid.decode(data, bitWidth, page.ids, count, page.dictionary.count() - 1);
+                page.idBitWidth = data.get();
+                page.packedIds = page.fewValuesWanted ? data : null;
+                if (!page.fewValuesWanted) {
+                    page.ids = Page.atLeast(page.ids, count);
+                    Hybrid.decode(data, page.idBitWidth, page.ids, count, page.dictionary.count() - 1);
+                }
             }
             default -> page.plain.wrap(RareEncodings.toPlain(leaf, encoding, data, count), leaf.width(), count);
         }

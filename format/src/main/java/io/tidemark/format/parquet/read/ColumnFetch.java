@@ -16,6 +16,8 @@ final class ColumnFetch {
 
     private static final int SCAN_WINDOW_BYTES = 4 << 20;
 
+    private static final int FEW_ROWS_PER_PAGE = 8;
+
     private record IndexKey(String location, int footerChecksum, long chunkStart) {}
 
     private record DictionaryKey(IndexKey chunk) {}
@@ -64,6 +66,7 @@ final class ColumnFetch {
             dictionary = file.cache().ifPresent(new DictionaryKey(key));
             dictionaryBytes = dictionary == null ? reads.add(chunk.start(), pages.starts()[0]) : null;
         }
+        page.expectFewReads(chunk.leaf().maxRepetition() == 0 && rows.length <= FEW_ROWS_PER_PAGE * (pages.starts().length - 1));
         int endRow = 0;
         for (int row : rows) {
             if (row >= endRow) {

@@ -65,8 +65,8 @@ final class Cursor {
             return null;
         }
         PlainValues values = page.values();
-        int slot = page.slot(value++);
         try {
+            int slot = page.slot(value++);
             return conversion.value(values.bytes(), values.start(slot), values.length(slot));
         } catch (RuntimeException e) {
             throw unfit(pages, e);
