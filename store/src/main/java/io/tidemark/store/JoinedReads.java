@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JoinedReads(int maxGapBytes, int parallelism) {
     /** For a store that charges and waits by the request. */
-    public static final JoinedReads DISTANT = new JoinedReads(128 << 10, 32);
+    public static final JoinedReads DISTANT = new JoinedReads(256 << 10, 32);
 
     private static final int MAX_JOINED_BYTES = 8 << 20;
 

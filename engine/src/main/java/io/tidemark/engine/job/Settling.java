@@ -3,6 +3,7 @@ package io.tidemark.engine.job;
 import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.SettleFiles;
+import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.timeline.change.Settled;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
@@ -10,6 +11,10 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Turns the tail's keys into deletion vectors. */
 final class Settling {
@@ -42,13 +47,39 @@ final class Settling {
                     .toList();
             List<TailCommit> commits = List.copyOf(snapshot.tail().between(0, through));
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            job.awaitAll(Groups.ofRows(files, 2 * term.settings().taskRows(), IndexTasks.FILES_PER_TASK).stream()
+            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, commits).narrow(files);
+            job.awaitAll(divide(files, suspects).stream()
                     .map(group -> job.run(
-                                    new SettleFiles(snapshot.schema(), commits, group, through, job.output()), tasks)
+                                    new SettleFiles(
+                                            snapshot.schema(),
+                                            commits,
+                                            group,
+                                            among(group, suspects),
+                                            through,
+                                            job.output()),
+                                    tasks)
                             .thenCompose(vectors -> job.record(new VectorsGrown(job.pin(), vectors.byFile()))))
                     .toList());
             job.await(job.record(new Settled(job.pin(), through)));
         }
+    }
+
+    /** The files that need reading, in groups of about equal work. */
+    private List<List<DataFile>> divide(List<DataFile> files, Map<Long, int[]> suspects) {
+        ToLongFunction<DataFile> work = file -> suspects.get(file.id()) instanceof int[] few
+                ? (long) few.length * Suspects.ROWS_PER_FETCH
+                : file.rows();
+        return Groups.packed(
+                files.stream().filter(file -> work.applyAsLong(file) > 0).toList(),
+                file -> Math.max(
+                        work.applyAsLong(file) / (2.0 * term.settings().taskRows()), 1.0 / IndexTasks.FILES_PER_TASK));
+    }
+
+    private static Map<Long, int[]> among(List<DataFile> files, Map<Long, int[]> suspects) {
+        return files.stream()
+                .map(DataFile::id)
+                .filter(suspects::containsKey)
+                .collect(Collectors.toMap(id -> id, suspects::get, (first, second) -> first, TreeMap::new));
     }
 
     /** As far as the workers' memory for keys allows, but at least one commit. */

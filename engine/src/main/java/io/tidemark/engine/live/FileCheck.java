@@ -1,6 +1,5 @@
 package io.tidemark.engine.live;
 
-
 import io.tidemark.format.tail.TailEntry;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;

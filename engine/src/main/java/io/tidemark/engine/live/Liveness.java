@@ -1,6 +1,6 @@
 package io.tidemark.engine.live;
 
-
+import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
@@ -8,6 +8,8 @@ import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -64,18 +66,22 @@ public final class Liveness {
     /** Each file's stored vector, united with what the tail supersedes. Reads the key columns of unsettled files. */
     public List<DeletionVector> vectors(List<DataFile> files) {
         List<DeletionVector> stored = readers.scheduler().map(files, PARALLEL_FILES, readers::vector);
-        List<DeletionVector> superseded = superseded(files);
+        List<DeletionVector> superseded = superseded(files, Map.of());
         return IntStream.range(0, files.size())
                 .mapToObj(i -> stored.get(i).union(superseded.get(i)))
                 .toList();
     }
 
-    /** The rows of each file that the tail supersedes, whether or not they were dead already. */
-    public List<DeletionVector> superseded(List<DataFile> files) {
+    /**
+     * The rows of each file that the tail supersedes, whether or not they were dead already.
+     *
+     * @param suspects by file id, the only positions to check; other files have all their rows checked
+     */
+    public List<DeletionVector> superseded(List<DataFile> files, Map<Long, int[]> suspects) {
         List<FileCheck> checks = new ArrayList<>();
         int hits = 0;
-        for (List<DataFile> group : groups(files)) {
-            List<FileCheck> ofGroup = readers.scheduler().map(group, PARALLEL_FILES, this::checkAllRows);
+        for (List<DataFile> group : groups(files, file -> suspects.get(file.id()) instanceof int[] few ? few.length : file.rows())) {
+            List<FileCheck> ofGroup = readers.scheduler().map(group, PARALLEL_FILES, file -> suspects.get(file.id()) instanceof int[] few ? checkRows(file, few) : checkAllRows(file));
             checks.addAll(ofGroup);
             // Each confirmation reads from nearly every commit of the tail, so it waits for as many hits as fit.
             hits += ofGroup.stream()
@@ -92,27 +98,39 @@ public final class Liveness {
 
     /** Divides files, in order, into groups that are best checked together. */
     public static List<List<DataFile>> groups(List<DataFile> files) {
+        return groups(files, DataFile::rows);
+    }
+
+    private static List<List<DataFile>> groups(List<DataFile> files, ToLongFunction<DataFile> rowsToCheck) {
         List<List<DataFile>> groups = new ArrayList<>();
         long room = -1;
         for (DataFile file : files) {
-            if (file.rows() > room) {
+            if (rowsToCheck.applyAsLong(file) > room) {
                 groups.add(new ArrayList<>());
                 room = GROUP_ROWS;
             }
             groups.getLast().add(file);
-            room -= file.rows();
+            room -= rowsToCheck.applyAsLong(file);
         }
         return groups;
+    }
+
+    private FileCheck checkRows(DataFile file, int[] positions) {
+        FileCheck check = check(file);
+        KeyEncoder encoder = new KeyEncoder(keyColumns);
+        List<Object[]> rows = readers.parquet().open(file.source()).fetch(keyColumns, positions);
+        for (int i = 0; i < positions.length; i++) {
+            byte[] key = encoder.encode(rows.get(i));
+            check.offer(positions[i], key, 0, key.length);
+        }
+        return check;
     }
 
     private FileCheck checkAllRows(DataFile file) {
         FileCheck check = check(file);
         if (unsettled(file)) {
-            int[] position = {0};
-            readers.parquet().open(file.source()).readKeys(keyColumns, keys -> {
-                for (int i = 0; i < keys.count(); i++) {
-                    check.offer(position[0]++, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
-                }
+            readers.forEachKey(file, keyColumns, (position, bytes, start, end) -> {
+                check.offer(position, bytes, start, end);
                 if (check.pendingHits().size() > GROUP_ROWS) {
                     confirm(List.of(check));
                 }

@@ -1,11 +1,11 @@
 package io.tidemark.engine.live;
 
-import io.tidemark.format.schema.Column;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunReader;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.TailLoader;
@@ -20,7 +20,12 @@ import java.util.List;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
-        Scheduler scheduler, ReadCache cache, ParquetFiles parquet, RunReader runs, VectorReader vectors, KeySetReader keySets) {
+        Scheduler scheduler,
+        ReadCache cache,
+        ParquetFiles parquet,
+        RunReader runs,
+        VectorReader vectors,
+        KeySetReader keySets) {
     /** Takes a row's key, which is {@code bytes[start, end)} until it returns. */
     public interface KeyVisitor {
         void visit(int position, byte[] bytes, int start, int end);
@@ -28,7 +33,8 @@ public record Readers(
 
     public static Readers of(NodeContext context) {
         return new Readers(
-                context.scheduler(), context.cache(),
+                context.scheduler(),
+                context.cache(),
                 context.parquet(),
                 new RunReader(context.store(), context.scheduler(), context.cache()),
                 new VectorReader(context.store(), context.cache()),

@@ -25,7 +25,8 @@ final class CandidateFinder {
         this.view = view;
         this.index = index;
         this.trace = trace;
-        this.remaining = view.isRecordKey(index.spec()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
+        this.remaining =
+                index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
     }
 
     void fill(AddressWindow window) {
@@ -90,7 +91,8 @@ final class CandidateFinder {
     private DataFile scan(DataFile file, AddressWindow window) {
         if (window.wants(file.id())) {
             trace.scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
-            new DebtScan(view.readers(), index.spec(), remaining).find(file, position -> window.accept(file.id(), position));
+            new DebtScan(view.readers(), index.spec(), remaining)
+                    .find(file, position -> window.accept(file.id(), position));
         }
         return file;
     }

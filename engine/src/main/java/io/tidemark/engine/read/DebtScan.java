@@ -1,12 +1,12 @@
 package io.tidemark.engine.read;
 
-import java.util.Arrays;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.format.run.IndexSpec;
+import io.tidemark.engine.live.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
-import io.tidemark.engine.live.Readers;
+import io.tidemark.timeline.state.DataFile;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** Finds the rows of a file that no run covers, by reading its indexed columns. */
@@ -38,12 +38,17 @@ final class DebtScan {
             });
             return;
         }
-        long[] entries = readers.cache().get(
-                new HashesKey(file.source().location(), index.id()), () -> sortedEntries(file), kept -> (long) kept.length * Long.BYTES);
+        long[] entries = readers.cache()
+                .get(
+                        new HashesKey(file.source().location(), index.id()),
+                        () -> sortedEntries(file),
+                        kept -> (long) kept.length * Long.BYTES);
         for (KeyRange key : ranges.ranges()) {
             long first = entry(KeyHash.of(key.from()), 0);
             int found = Arrays.binarySearch(entries, first);
-            for (int i = found >= 0 ? found : -found - 1; i < entries.length && entries[i] - first < MAX_ROWS_TO_KEEP; i++) {
+            for (int i = found >= 0 ? found : -found - 1;
+                    i < entries.length && entries[i] - first < MAX_ROWS_TO_KEEP;
+                    i++) {
                 positions.accept((int) (entries[i] - first));
             }
         }
@@ -51,7 +56,9 @@ final class DebtScan {
 
     private long[] sortedEntries(DataFile file) {
         long[] entries = new long[file.rows()];
-        forEachKey(file, (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position));
+        forEachKey(
+                file,
+                (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position));
         Arrays.sort(entries);
         return entries;
     }

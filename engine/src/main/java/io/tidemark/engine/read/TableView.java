@@ -2,8 +2,6 @@ package io.tidemark.engine.read;
 
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.engine.live.Readers;
-import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.TailIndex;
@@ -38,14 +36,6 @@ record TableView(Readers readers, Fanout fanout, TableState state, long instant,
         return state.tail().commits().isEmpty()
                 ? state.instant()
                 : state.tail().commits().firstKey() - 1;
-    }
-
-    /** Whether the index encodes its keys just as commits do. */
-    boolean isRecordKey(IndexSpec index) {
-        return index.columns().stream()
-                .map(Column::id)
-                .toList()
-                .equals(state.schema().key());
     }
 
     /** Null unless the file is in the table at this instant. */

@@ -84,7 +84,11 @@ final class Verifier {
             if (duplicates != null) {
                 dead[firstFile + i] = deadRows;
             }
-            view.readers().forEachKey(group.get(i), index.spec().columns(), (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
+            view.readers()
+                    .forEachKey(
+                            group.get(i),
+                            index.spec().columns(),
+                            (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
         }
         inData.addAll(found, firstFile);
         return group;

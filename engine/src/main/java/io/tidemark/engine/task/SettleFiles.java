@@ -9,14 +9,21 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 
-/** Turns commits' keys into the deletion vectors of some files. */
-public record SettleFiles(Schema schema, List<TailCommit> commits, List<DataFile> files, long through, Output output)
+/** Turns commits' keys into the deletion vectors of some files. See {@link Settler#settle}. */
+public record SettleFiles(
+        Schema schema,
+        List<TailCommit> commits,
+        List<DataFile> files,
+        Map<Long, int[]> suspects,
+        long through,
+        Output output)
         implements Task<SettleFiles.Vectors> {
     public record Vectors(Map<Long, VectorRef> byFile) {}
 
     @Override
     public Vectors run(NodeContext node) {
-        return new Vectors(new Settler(node).settle(schema, commits, files, through, output.names(node, "vectors")));
+        return new Vectors(
+                new Settler(node).settle(schema, commits, files, suspects, through, output.names(node, "vectors")));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidemark.engine.NodeContext;
 @JsonSubTypes({
     @JsonSubTypes.Type(IndexFiles.class),
     @JsonSubTypes.Type(MergeRange.class),
+    @JsonSubTypes.Type(FindSuspects.class),
     @JsonSubTypes.Type(SettleFiles.class),
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(DeleteObjects.class)

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Turns commits' keys into deletion vectors, by one sequential pass over the key columns of some files. */
+/** Turns commits' keys into deletion vectors. */
 public final class Settler {
     /** A longer tail takes several passes, so that a worker holds about 350 MB of it at a time. */
     private static final long MAX_KEYS_PER_PASS = 32L << 20;
@@ -39,15 +39,21 @@ public final class Settler {
     /**
      * Applies the commits up to {@code through}, which are in order, to the files.
      *
+     * @param suspects by file id, the only positions that need checking; other files are read in full
      * @return by file id, the vectors that grew; they are in one new object
      */
     public Map<Long, VectorRef> settle(
-            Schema schema, List<TailCommit> commits, List<DataFile> files, long through, Supplier<String> newLocation) {
+            Schema schema,
+            List<TailCommit> commits,
+            List<DataFile> files,
+            Map<Long, int[]> suspects,
+            long through,
+            Supplier<String> newLocation) {
         Map<Long, DeletionVector> superseded = new HashMap<>();
         for (List<PartKeys> pass : passes(commits, through)) {
             Liveness liveness = new Liveness(
                     readers, schema.keyColumns(), tailOf(pass), pass.getLast().instant());
-            List<DeletionVector> found = liveness.superseded(files);
+            List<DeletionVector> found = liveness.superseded(files, suspects);
             for (int i = 0; i < files.size(); i++) {
                 if (found.get(i).size() > 0) {
                     superseded.merge(files.get(i).id(), found.get(i), DeletionVector::union);

@@ -139,7 +139,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new VectorsGrown(
                 pin,
                 new Settler(context)
-                        .settle(schema, commits, state.retainedFiles().toList(), pin, this::newLocation)));
+                        .settle(schema, commits, state.retainedFiles().toList(), Map.of(), pin, this::newLocation)));
         apply(new Settled(pin, pin));
         apply(new PinEnded(pin));
     }

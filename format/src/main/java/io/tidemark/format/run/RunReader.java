@@ -41,6 +41,7 @@ public final class RunReader {
     private record FileStartsKey(ShardAddress firstShard, int files) {}
 
     private static final int PARALLEL_READS = 16;
+    private static final int MAX_GAP_BLOCKS = 8;
     private static final int MAX_READ_BYTES = 1 << 20;
     // Longer reads are scans, which would push the blocks of point lookups out of the cache.
     private static final int MAX_CACHED_READ_BYTES = 128 << 10;
@@ -71,6 +72,16 @@ public final class RunReader {
                 layout,
                 run,
                 Span.of(layout, ranges),
+                hits::wants,
+                (block, entry, fileId, position) -> hits.accept(fileId, position));
+    }
+
+    /** As {@link #find} in the hash layout, for {@link KeyHash}es that ascend strictly. */
+    public int findHashes(Run run, long[] hashes, HitConsumer hits) {
+        return visit(
+                Layout.HASH,
+                run,
+                Span.ofHashes(hashes),
                 hits::wants,
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
     }
@@ -145,7 +156,7 @@ public final class RunReader {
                 break;
             }
             int first = directory.firstBlockFrom(span.from());
-            if (first > to) {
+            if (from == to || first > to + MAX_GAP_BLOCKS) {
                 split(shard, from, to, stretches);
                 from = first;
             }

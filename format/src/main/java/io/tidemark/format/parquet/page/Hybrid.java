@@ -1,8 +1,8 @@
 package io.tidemark.format.parquet.page;
-import java.util.Objects;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Parquet's encoding of levels and dictionary ids.

@@ -1,6 +1,6 @@
 package io.tidemark.format.parquet.page;
-import java.nio.ByteBuffer;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ public final class Page {
     /** While set, dictionary ids stay packed, and {@link #slot} finds each one by itself. */
     boolean fewValuesWanted;
 
-    @Nullable ByteBuffer packedIds;
+    @Nullable
+    ByteBuffer packedIds;
+
     int idBitWidth;
 
     /** Makes later pages cheap to open, and their values dear to read. */

@@ -66,7 +66,8 @@ final class ColumnFetch {
             dictionary = file.cache().ifPresent(new DictionaryKey(key));
             dictionaryBytes = dictionary == null ? reads.add(chunk.start(), pages.starts()[0]) : null;
         }
-        page.expectFewReads(chunk.leaf().maxRepetition() == 0 && rows.length <= FEW_ROWS_PER_PAGE * (pages.starts().length - 1));
+        page.expectFewReads(
+                chunk.leaf().maxRepetition() == 0 && rows.length <= FEW_ROWS_PER_PAGE * (pages.starts().length - 1));
         int endRow = 0;
         for (int row : rows) {
             if (row >= endRow) {

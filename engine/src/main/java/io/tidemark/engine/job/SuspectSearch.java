@@ -1,0 +1,106 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.FindSuspects;
+import io.tidemark.engine.upkeep.Suspects;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.TailCommit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The first step of settling: where a run of the record-key index has far more rows than the tail has keys, it asks the
+ * run which rows to check. Files of other runs, and the index's debt, have all their keys read.
+ */
+final class SuspectSearch {
+    private static final Logger LOG = LoggerFactory.getLogger(SuspectSearch.class);
+    private static final long MAX_KEYS = 32L << 20;
+    /** An entry is this many times cheaper to pass over than a row's key is to read. */
+    private static final int ENTRIES_PER_ROW = 16;
+
+    private record Search(long runId, Run run, List<CompletableFuture<Suspects>> tasks) {}
+
+    private final Term term;
+    private final Job job;
+    private final TaskGroup group;
+    private final List<TailCommit> commits;
+
+    SuspectSearch(Term term, Job job, TaskGroup group, List<TailCommit> commits) {
+        this.term = term;
+        this.job = job;
+        this.group = group;
+        this.commits = commits;
+    }
+
+    /** By file id, the only positions that need checking, which may be none. An absent file needs all checked. */
+    Map<Long, int[]> narrow(List<DataFile> files) {
+        Map<Long, int[]> narrowed = new TreeMap<>();
+        long keys = commits.stream().mapToLong(TailCommit::keyCount).sum();
+        Index index = recordKeyIndex(job.snapshot()).orElse(null);
+        if (index == null || keys == 0 || keys > MAX_KEYS) {
+            return narrowed;
+        }
+        Set<Long> unsettled = files.stream().map(DataFile::id).collect(Collectors.toSet());
+        List<Search> searches = new ArrayList<>();
+        for (StoredRun stored : index.coverage().runs().values()) {
+            Run run = stored.run().retaining(unsettled::contains);
+            if (IndexTasks.coveredRows(List.of(run)) / keys >= term.settings().settleRowsPerKey()) {
+                searches.add(new Search(stored.id(), run, start(run)));
+            }
+        }
+        for (Search search : searches) {
+            try {
+                collect(search, narrowed);
+            } catch (DamagedObjectException damage) {
+                if (!IndexTasks.holds(search.run(), damage.location())) {
+                    throw damage;
+                }
+                LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
+                term.record(new RunDiscarded(index.id(), search.runId()));
+            }
+        }
+        return narrowed;
+    }
+
+    private static Optional<Index> recordKeyIndex(TableState state) {
+        return state.indexes().values().stream()
+                .filter(index -> index.ready()
+                        && index.spec().layout() == Layout.HASH
+                        && index.spec().encodesKeyOf(state.schema()))
+                .findFirst();
+    }
+
+    private List<CompletableFuture<Suspects>> start(Run run) {
+        double entriesPerTask = (double) ENTRIES_PER_ROW * term.settings().taskRows();
+        return Groups.packed(run.shards(), shard -> shard.entries() / entriesPerTask).stream()
+                .map(shards ->
+                        job.run(new FindSuspects(commits, new Run(run.fileIds(), run.fileRows(), shards)), group))
+                .toList();
+    }
+
+    private void collect(Search search, Map<Long, int[]> narrowed) {
+        Suspects.Builder builder = new Suspects.Builder(search.run());
+        search.tasks().forEach(task -> builder.addAll(job.await(task)));
+        Suspects suspects = builder.build();
+        for (long id : search.run().fileIds()) {
+            if (id != Run.DROPPED && !suspects.crowded().contains(id)) {
+                narrowed.put(id, suspects.positions().getOrDefault(id, new int[0]));
+            }
+        }
+    }
+}
