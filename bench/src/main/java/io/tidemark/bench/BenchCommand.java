@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             BuildCommand.class,
             LookupCommand.class,
+            SoakCommand.class,
             JobCommand.class,
             OperationsCommand.class,
             MetadataCommand.class

@@ -1,10 +1,11 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.scenario.LookupScenario;
+import io.tidemark.bench.scenario.LookupWindow;
 import io.tidemark.bench.scenario.Report;
 import io.tidemark.bench.scenario.Trial;
-import io.tidemark.core.ErrorCode;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,22 +22,18 @@ final class LookupCommand extends ScenarioCommand {
     @Option(names = "--warm-seconds", description = "Untimed lookups first. Default: ${DEFAULT-VALUE}.")
     int warmSeconds = 20;
 
-    @Option(names = "--cold", description = "Restart the servers just before the timing, so that caches are empty.")
-    boolean cold;
-
-    @Option(names = "--kill-server", description = "Kill one server half-way.")
-    boolean killServer;
+    @Option(
+            names = "--windows",
+            split = ",",
+            description = "What to time, in turn: mixed (the default), keys, postcodes, uniform, freeze, kill, cold.")
+    List<LookupWindow> windows = List.of(LookupWindow.MIXED);
 
     @Override
     Function<Trial, Report> scenario() {
-        if (lookups.load().indexes().isEmpty()) {
-            throw ErrorCode.INVALID.error("Invalid rates: set --keys-per-second or --postcodes-per-second above 0");
-        }
         return new LookupScenario(
-                        lookups.load(),
+                        lookups.nonEmptyLoad(),
                         Duration.ofSeconds(warmSeconds),
                         Duration.ofSeconds(lookups.seconds),
-                        cold,
-                        killServer)::run;
+                        windows)::run;
     }
 }

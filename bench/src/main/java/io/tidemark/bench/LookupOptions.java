@@ -1,6 +1,7 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.scenario.LookupLoad;
+import io.tidemark.core.ErrorCode;
 import picocli.CommandLine.Option;
 
 /** The flags for lookup traffic. */
@@ -16,6 +17,13 @@ final class LookupOptions {
 
     @Option(names = "--lookup-seconds", description = "How long lookups are timed. Default: ${DEFAULT-VALUE}.")
     int seconds = 30;
+
+    LookupLoad nonEmptyLoad() {
+        if (load().indexes().isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid rates: set --keys-per-second or --postcodes-per-second above 0");
+        }
+        return load();
+    }
 
     LookupLoad load() {
         return new LookupLoad(keysPerSecond, postcodesPerSecond, uniformKeys);

@@ -55,16 +55,16 @@ public final class Faults {
     void collectGarbage() {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         for (LocalNode server : cluster.servers()) {
-            try {
-                new ProcessBuilder(jcmd, Long.toString(server.pid()), "GC.run")
-                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                        .start()
-                        .onExit()
-                        .join();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            run(jcmd, Long.toString(server.pid()), "GC.run");
         }
+    }
+
+    public void freeze(List<String> names) {
+        names.forEach(name -> signal("STOP", name));
+    }
+
+    public void thaw(List<String> names) {
+        names.forEach(name -> signal("CONT", name));
     }
 
     public void kill(List<String> names) {
@@ -87,6 +87,27 @@ public final class Faults {
 
     public void restartServersInTurn() {
         servers().forEach(cluster::restart);
+    }
+
+    private void signal(String signal, String name) {
+        // The shell's own kill, since not every system installs the program.
+        run("sh", "-c", "kill -" + signal + " " + cluster.node(name).pid());
+    }
+
+    private static void run(String... command) {
+        try {
+            Process ended = new ProcessBuilder(command)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+            if (ended.exitValue() != 0) {
+                throw ErrorCode.INTERNAL.error(
+                        "Cannot run " + List.of(command) + ": it exited with " + ended.exitValue());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void atOnce(List<String> names, Consumer<String> action) {

@@ -40,7 +40,7 @@ public final class RigOptions {
     @Nullable
     String cpus;
 
-    @Option(names = "--server-cpus", description = "Overrides --cpus for servers.")
+    @Option(names = "--server-cpus", description = "Overrides --cpus for servers; 0-3/4-7 gives each its own.")
     @Nullable
     String serverCpus;
 

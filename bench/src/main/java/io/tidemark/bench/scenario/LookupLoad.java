@@ -32,6 +32,14 @@ public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolea
                 .toList();
     }
 
+    /** Starts gently, because the full rate would swamp servers whose code is not compiled yet. */
+    void warmUp(Trial trial, Duration duration) {
+        for (int slowdown : duration.isPositive() ? List.of(8, 2, 1) : List.<Integer>of()) {
+            new LookupLoad(keysPerSecond / slowdown, postcodesPerSecond, uniformKeys)
+                    .run(trial, () -> trial.idle(duration.dividedBy(3)));
+        }
+    }
+
     /** Keeps the load up for as long as {@code meanwhile} runs. */
     List<Result> run(Trial trial, Runnable meanwhile) {
         QuestionMix mix = trial.questions();

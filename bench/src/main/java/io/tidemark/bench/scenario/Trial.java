@@ -145,7 +145,11 @@ public final class Trial implements AutoCloseable {
     }
 
     Lookups lookups(IndexKind kind) {
-        return new Lookups(table, kind, workload, ledger, judge, settings.limit());
+        return lookups(table, kind);
+    }
+
+    Lookups lookups(Table through, IndexKind kind) {
+        return new Lookups(through, kind, workload, ledger, judge, settings.limit());
     }
 
     void startTraffic() {

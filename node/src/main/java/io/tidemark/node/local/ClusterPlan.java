@@ -57,7 +57,8 @@ final class ClusterPlan {
 
         List<String> command = new ArrayList<>();
         if (group.cpus != null) {
-            command.addAll(List.of("taskset", "-c", group.cpus));
+            String[] lists = group.cpus.split("/", -1);
+            command.addAll(List.of("taskset", "-c", lists[(number - 1) % lists.length]));
         }
         if (worker && options.workerNice > 0) {
             command.addAll(List.of("nice", "-n", Integer.toString(options.workerNice)));

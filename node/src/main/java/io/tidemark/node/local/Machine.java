@@ -38,7 +38,7 @@ record Machine(int cores, long memoryMib) {
     }
 
     private int coresOfEach(ClusterOptions.Group group) {
-        return Math.ceilDiv(group.cpus == null ? cores : count(group.cpus), group.count);
+        return Math.ceilDiv(group.cpus == null ? cores : count(group.cpus.replace('/', ',')), group.count);
     }
 
     private static int count(String cpus) {

@@ -1,0 +1,32 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.scenario.Report;
+import io.tidemark.bench.scenario.SoakScenario;
+import io.tidemark.bench.scenario.Trial;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "soak",
+        description = "Compares lookups, runs, the tail, memory and start-up after few commits and after many.",
+        footer = "%nExample: tidemark bench soak --servers 3 --rate 60 --rows-per-commit 150 --retain-seconds 5"
+                + " --node-arg=--set=upkeep_millis=3000")
+final class SoakCommand extends ScenarioCommand {
+    @Mixin
+    LookupOptions lookups;
+
+    @Option(names = "--early-commits", description = "Default: ${DEFAULT-VALUE}.")
+    int earlyCommits = 5_000;
+
+    @Option(names = "--late-commits", description = "Default: ${DEFAULT-VALUE}.")
+    int lateCommits = 140_000;
+
+    @Override
+    Function<Trial, Report> scenario() {
+        return new SoakScenario(lookups.nonEmptyLoad(), Duration.ofSeconds(lookups.seconds), earlyCommits, lateCommits)
+                ::run;
+    }
+}

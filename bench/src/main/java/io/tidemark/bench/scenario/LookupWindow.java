@@ -1,0 +1,71 @@
+package io.tidemark.bench.scenario;
+
+import io.tidemark.bench.measure.Usage;
+import io.tidemark.bench.measure.UsageMeter;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.rig.Rig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** The conditions under which lookups are timed. A run times several in turn, on one table. */
+public enum LookupWindow {
+    /** Keys and postcodes together. */
+    MIXED,
+    KEYS,
+    POSTCODES,
+    /** Keys of the first rows, each as likely as any other. */
+    UNIFORM,
+    /** Keys, and a third of the way in the sequencer is frozen until the end. */
+    FREEZE,
+    /** Keys, and a third of the way in the sequencer is killed. It is started again afterwards. */
+    KILL,
+    /** Keys at a fiftieth of the rate, just after each server was restarted with empty caches. */
+    COLD;
+
+    private static final int COLD_SLOWDOWN = 50;
+
+    /** @param usage includes ingest and upkeep */
+    record Figures(LookupWindow window, Usage usage, CommitLatency commitMs, List<LookupLoad.Result> lookups) {}
+
+    Figures run(Trial trial, LookupLoad given, Duration duration) {
+        Rig rig = trial.rig();
+        rig.console().say("Timing lookups: %s", name().toLowerCase(Locale.ROOT));
+        if (this == COLD) {
+            rig.faults().restartServersInTurn();
+        }
+        List<String> victim =
+                this == FREEZE || this == KILL ? List.of(rig.faults().nodeAt(trial.sequencer())) : List.of();
+        UsageMeter meter = rig.meter();
+        long start = System.nanoTime();
+        List<LookupLoad.Result> results = load(given).run(trial, () -> {
+            trial.idle(duration.dividedBy(3));
+            if (this == KILL) {
+                meter.read();
+                rig.faults().kill(victim);
+            } else if (this == FREEZE) {
+                rig.faults().freeze(victim);
+            }
+            trial.idle(duration.multipliedBy(2).dividedBy(3));
+        });
+        Window window = Window.since(start);
+        if (this == FREEZE) {
+            rig.faults().thaw(victim);
+        }
+        Usage usage = meter.read();
+        if (this == KILL) {
+            rig.faults().restart(victim);
+        }
+        return new Figures(this, usage, CommitLatency.within(trial.ingest(), List.of(window)), results);
+    }
+
+    private LookupLoad load(LookupLoad given) {
+        return switch (this) {
+            case MIXED -> given;
+            case KEYS, FREEZE, KILL -> new LookupLoad(given.keysPerSecond(), 0, given.uniformKeys());
+            case POSTCODES -> new LookupLoad(0, given.postcodesPerSecond(), false);
+            case UNIFORM -> new LookupLoad(given.keysPerSecond(), 0, true);
+            case COLD -> new LookupLoad(given.keysPerSecond() / COLD_SLOWDOWN, 0, given.uniformKeys());
+        };
+    }
+}
