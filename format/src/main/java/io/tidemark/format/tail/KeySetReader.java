@@ -19,6 +19,10 @@ public final class KeySetReader {
 
     private static final long MAX_READ_BYTES = 4 << 20;
 
+    private static final long MAX_BYTES_TO_KEEP = 512 << 10;
+
+    private record BlocksKey(Slice slice) {}
+
     private record DirectoryKey(Slice slice) {}
 
     private record BlockKey(Slice slice, int block) {}
@@ -45,7 +49,7 @@ public final class KeySetReader {
         return hashes;
     }
 
-    /** The keys at positions that never descend. A lone block is cached; several are a bulk read, and are not. */
+    /** The keys at positions that never descend. */
     public List<byte[]> keys(KeysRef keys, int[] positions) {
         long[] starts = blockStarts(keys);
         int[] blocks =
@@ -53,6 +57,16 @@ public final class KeySetReader {
         List<byte[]> found = new ArrayList<>(positions.length);
         if (blocks.length == 1) {
             copyKeys(cachedBlock(keys, starts, blocks[0]), blocks[0], positions, found);
+            return found;
+        }
+        if (keys.slice().length() <= MAX_BYTES_TO_KEEP) {
+            // Each task of a settling round comes back to nearly every commit.
+            byte[] all = cache.get(
+                    new BlocksKey(keys.slice()),
+                    () -> read(keys, starts[0], starts[starts.length - 1] - starts[0]),
+                    bytes -> bytes.length);
+            Arrays.stream(blocks)
+                    .forEach(block -> copyKeys(open(keys, starts, block, all, starts[0]), block, positions, found));
             return found;
         }
         for (int first = 0, end; first < blocks.length; first = end) {
@@ -65,10 +79,7 @@ public final class KeySetReader {
             }
             byte[] bytes = read(keys, from, starts[blocks[end - 1] + 1] - from);
             for (int i = first; i < end; i++) {
-                int block = blocks[i];
-                byte[] sealed =
-                        Arrays.copyOfRange(bytes, (int) (starts[block] - from), (int) (starts[block + 1] - from));
-                copyKeys(open(keys, block, sealed), block, positions, found);
+                copyKeys(open(keys, starts, blocks[i], bytes, from), blocks[i], positions, found);
             }
         }
         return found;
@@ -93,6 +104,12 @@ public final class KeySetReader {
                         block,
                         store.readPart(keys.slice(), starts[block], starts[block + 1] - starts[block], scheduler)),
                 batch -> batch.bytes().length + (long) batch.count() * Integer.BYTES);
+    }
+
+    /** Opens a block within bytes that were read from offset {@code from}. */
+    private static KeyBatch open(KeysRef keys, long[] starts, int block, byte[] bytes, long from) {
+        return open(
+                keys, block, Arrays.copyOfRange(bytes, (int) (starts[block] - from), (int) (starts[block + 1] - from)));
     }
 
     private static KeyBatch open(KeysRef keys, int block, byte[] sealed) {
