@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             BuildCommand.class,
             LookupCommand.class,
-            SoakCommand.class,
+            SoakCommand.class, HotKeyCommand.class, TailCommand.class,
             JobCommand.class,
             OperationsCommand.class,
             MetadataCommand.class

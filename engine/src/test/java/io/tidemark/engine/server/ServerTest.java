@@ -129,6 +129,22 @@ class ServerTest {
     }
 
     @Test
+    void settlingThroughTheIndexFindsEverySupersededRow() {
+        first.execute("t", new CreateIndex(new IndexPlanned("b", "by_id", List.of("id"), null, 0)));
+        first.execute("t", new CreateIndex(new IndexPlanned("a", "by_postcode", List.of("postcode"), null, 0)));
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").indexes().values().stream().allMatch(Index::ready));
+        for (int round = 0; round < 10; round++) {
+            first.execute("t", new Compact(false));
+            write(first, round % 3 > 0, 2);
+            write(first, true, 1);
+        }
+        first.execute("t", new Compact(false));
+        assertThat(first.table("t").tail().commits()).isEmpty();
+        assertThat(lookup(second, ReadOptions.LATEST)).isEqualTo(model);
+    }
+
+    @Test
     void aDroppedTableFreesItsNameAndItsObjects() {
         TableState old = first.table("t");
         second.execute("t", new DropTable());
@@ -139,9 +155,13 @@ class ServerTest {
     }
 
     private void write(Server server, boolean aware) {
+        write(server, aware, 100);
+    }
+
+    private void write(Server server, boolean aware, int count) {
         TableSpec spec = server.table("t").spec();
         List<Object[]> rows = Stream.generate(() -> new Object[] {random.nextLong(3000), "P" + random.nextInt(50)})
-                .limit(100)
+                .limit(count)
                 .toList();
         TableSpec seen = aware ? spec : new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of());
         String part = new PartWriter(store, scheduler).write(seen, PartKind.ROWS, rows.iterator());

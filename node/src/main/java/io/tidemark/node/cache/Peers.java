@@ -35,6 +35,10 @@ final class Peers {
         return best.equals(self) ? Optional.empty() : Optional.of(best);
     }
 
+    int count() {
+        return answering.size();
+    }
+
     /** No read waits for this server again until a probe has found it well. */
     void markSilent(String url) {
         answering.remove(url);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * store never makes a keeper look dead.
  */
 public final class SharedCacheStore extends ForwardingStore {
-    private static final String PATH = "/internal/v1/cache";
+    static final String PATH = "/internal/v1/cache";
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(250);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final int PROBES_PER_LISTING = 5;
@@ -95,6 +95,11 @@ public final class SharedCacheStore extends ForwardingStore {
     @Override
     public int usefulParallelism() {
         return Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD);
+    }
+
+    /** The other servers that share the cache at present. */
+    public int peerCount() {
+        return peers.count();
     }
 
     /** Leaves the store beneath it open. */
