@@ -11,7 +11,9 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             BuildCommand.class,
             LookupCommand.class,
-            SoakCommand.class, HotKeyCommand.class, TailCommand.class,
+            SoakCommand.class,
+            HotKeyCommand.class,
+            TailCommand.class,
             JobCommand.class,
             OperationsCommand.class,
             MetadataCommand.class

@@ -34,7 +34,9 @@ final class HotKeyCommand implements Runnable {
             throw ErrorCode.INVALID.error("Invalid counts: --commits and --versions-per-commit must be at least 1");
         }
         try (Rig rig = new Rig(rigOptions, new Console(command.commandLine().getErr()))) {
-            command.commandLine().getOut().println(JsonLine.of(new HotKeyScenario(commits, versionsPerCommit).run(rig)));
+            command.commandLine()
+                    .getOut()
+                    .println(JsonLine.of(new HotKeyScenario(commits, versionsPerCommit).run(rig)));
         }
     }
 }

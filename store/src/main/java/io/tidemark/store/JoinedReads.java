@@ -1,11 +1,11 @@
 package io.tidemark.store;
-import java.util.function.IntFunction;
 
 import io.tidemark.core.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +27,16 @@ public record JoinedReads(int maxGapBytes, int parallelism) {
     }
 
     /** {@code buffers} gives arrays of at least the wanted length. */
-    public List<ByteBuffer> read(ObjectStore store, @Nullable String etag, List<Slice> parts, Scheduler scheduler, IntFunction<byte[]> buffers) {
+    public List<ByteBuffer> read(
+            ObjectStore store,
+            @Nullable String etag,
+            List<Slice> parts,
+            Scheduler scheduler,
+            IntFunction<byte[]> buffers) {
         ByteBuffer[] found = new ByteBuffer[parts.size()];
         scheduler.map(requests(parts), parallelism, request -> {
             byte[] bytes = buffers.apply(Math.toIntExact(request.slice().length()));
- store.read(request.slice(), etag, bytes, 0);
+            store.read(request.slice(), etag, bytes, 0);
             for (int i : request.parts()) {
                 Slice part = parts.get(i);
                 found[i] = ByteBuffer.wrap(

@@ -27,11 +27,14 @@ public record HotKeyScenario(int commits, int versionsPerCommit) {
     record Timing(double firstMs, Latency ms) {}
 
     public Map<String, Object> run(Rig rig) {
-        Table table = rig.client().createTable(
-                "hot_" + rig.scheduler().uniqueName().substring(0, 8),
-                List.of(new ColumnDefinition("id", "string", true), new ColumnDefinition("version", "long", true)),
-                List.of("id"),
-                Duration.ofDays(1));
+        Table table = rig.client()
+                .createTable(
+                        "hot_" + rig.scheduler().uniqueName().substring(0, 8),
+                        List.of(
+                                new ColumnDefinition("id", "string", true),
+                                new ColumnDefinition("version", "long", true)),
+                        List.of("id"),
+                        Duration.ofDays(1));
         try {
             Index index = table.createIndex(IndexDefinition.of("key", "id"));
             index.awaitReady();
@@ -59,7 +62,8 @@ public record HotKeyScenario(int commits, int versionsPerCommit) {
             List<Object[]> rows = LongStream.range(commit * rowsPerCommit(), (commit + 1) * rowsPerCommit())
                     .mapToObj(serial -> new Object[] {id(serial), serial})
                     .toList();
-            instant = table.commit("write-" + commit, List.of(table.writer().prepare(rows))).instantOrThrow();
+            instant = table.commit("write-" + commit, List.of(table.writer().prepare(rows)))
+                    .instantOrThrow();
         }
         return instant;
     }

@@ -1,36 +1,36 @@
 package io.tidemark.bench.scenario;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.workload.Mix;
 import io.tidemark.core.ErrorCode;
-import java.util.HashMap;
-import java.util.stream.IntStream;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
-import io.tidemark.format.part.KeysRef;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.format.tail.PartKeys;
-import java.util.function.Predicate;
-import io.tidemark.core.ReadCache;
 import io.tidemark.format.tail.RollingTail;
-import io.tidemark.core.Scheduler;
-import io.tidemark.store.Slice;
-import java.nio.charset.StandardCharsets;
-import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.tail.TailSearch;
-import java.util.UUID;
 import io.tidemark.format.tail.WriteOrder;
-import io.tidemark.bench.measure.Window;
-import io.tidemark.bench.workload.Mix;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** What it costs to ask whether a key was written again, for several ways to hold the tail. */
 public final class TailScenario {
@@ -58,7 +58,9 @@ public final class TailScenario {
         this.keySets = new KeySetReader(store, scheduler, new ReadCache(scheduler, 0));
         this.loader = new TailLoader(keySets, scheduler);
         this.parts = scheduler.map(
-                IntStream.range(0, commits).boxed().toList(), Runtime.getRuntime().availableProcessors(), commit -> write(store, commit));
+                IntStream.range(0, commits).boxed().toList(),
+                Runtime.getRuntime().availableProcessors(),
+                commit -> write(store, commit));
     }
 
     public static Map<String, Object> run(int commits, boolean alternatives) {
@@ -88,16 +90,20 @@ public final class TailScenario {
         figures.put("merged", cost(tail.memoryBytes(), built, PROBES, key -> written(tail, key)));
         start = System.nanoTime();
         TailIndex filtered = tail.withFilter();
-        figures.put("merged_with_filter", cost(filtered.memoryBytes(), built + nanosPerKey(start), PROBES, key -> written(filtered, key)));
+        figures.put(
+                "merged_with_filter",
+                cost(filtered.memoryBytes(), built + nanosPerKey(start), PROBES, key -> written(filtered, key)));
     }
 
     private Cost perCommit() {
         long start = System.nanoTime();
-        List<TailIndex> tails = parts.stream().map(part -> loader.load(List.of(part))).toList();
+        List<TailIndex> tails =
+                parts.stream().map(part -> loader.load(List.of(part))).toList();
         long bytes = tails.stream().mapToLong(TailIndex::memoryBytes).sum();
         return cost(bytes, nanosPerKey(start), PROBES / 64, key -> {
             long hash = KeyHash.of(key);
-            return tails.stream().anyMatch(tail -> tail.first(hash, START, WriteOrder.endOf(commits)) != null && written(tail, key));
+            return tails.stream()
+                    .anyMatch(tail -> tail.first(hash, START, WriteOrder.endOf(commits)) != null && written(tail, key));
         });
     }
 
@@ -106,7 +112,8 @@ public final class TailScenario {
         long start = System.nanoTime();
         Map<ByteBuffer, WriteOrder> writes = new HashMap<>();
         for (PartKeys part : parts) {
-            List<byte[]> keys = keySets.keys(part.keys(), IntStream.range(0, KEYS_PER_COMMIT).toArray());
+            List<byte[]> keys = keySets.keys(
+                    part.keys(), IntStream.range(0, KEYS_PER_COMMIT).toArray());
             for (int i = 0; i < keys.size(); i++) {
                 writes.put(ByteBuffer.wrap(keys.get(i)), new WriteOrder(part.instant(), 0, i));
             }
@@ -126,7 +133,11 @@ public final class TailScenario {
     }
 
     private Cost cost(long bytes, double buildNanos, int probes, Predicate<byte[]> written) {
-        return new Cost((double) bytes / keys(), buildNanos, probeNanos(probes, false, written), probeNanos(probes / 16, true, written));
+        return new Cost(
+                (double) bytes / keys(),
+                buildNanos,
+                probeNanos(probes, false, written),
+                probeNanos(probes / 16, true, written));
     }
 
     /** The second of two passes, each over other keys. */
@@ -140,7 +151,8 @@ public final class TailScenario {
             long start = System.nanoTime();
             for (byte[] key : keys) {
                 if (written.test(key) != present) {
-                    throw ErrorCode.INTERNAL.error("The tail is wrong about " + new String(key, StandardCharsets.UTF_8));
+                    throw ErrorCode.INTERNAL.error(
+                            "The tail is wrong about " + new String(key, StandardCharsets.UTF_8));
                 }
             }
             nanos = Window.since(start).seconds() * 1e9 / probes;

@@ -65,7 +65,9 @@ class SharedCacheStoreTest {
             String url = "http://127.0.0.1:" + http.port();
             DiskCache disk = new DiskCache(folder.resolve("cache-" + http.port()), 64 << 20, distant, scheduler);
             SharedCacheStore store = new SharedCacheStore(distant, disk, url, transport, scheduler);
-            http.serve(List.of(Route.json("GET", "/health", Lane.PROBE, exchange -> "ready"), store.route(new ImportPolicy(List.of(), List.of()))));
+            http.serve(List.of(
+                    Route.json("GET", "/health", Lane.PROBE, exchange -> "ready"),
+                    store.route(new ImportPolicy(List.of(), List.of()))));
             members.add(new Member(url, http, disk, store));
         }
         await().atMost(PATIENCE)

@@ -1,5 +1,4 @@
 package io.tidemark.format.parquet.read;
-import java.util.function.IntFunction;
 
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.store.Excerpt;
@@ -8,6 +7,7 @@ import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Byte ranges of one file that are wanted together. */
 final class RangeReads {
