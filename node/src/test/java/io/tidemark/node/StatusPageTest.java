@@ -70,7 +70,7 @@ class StatusPageTest {
                     .ok();
             expect("indexes", "by_postcode", "building", "0 of 2 rows");
             expect("timeline", "commit", "plan");
-            expect("latency", "by_postcode", "(1 commits)");
+            expect("latency", "by_postcode", "(commits: 1)");
             assertThat(browser.findElements(By.cssSelector("#plot .point"))).hasSize(1);
             assertThat(browser.findElements(By.cssSelector("#plot .build"))).hasSize(1);
 

@@ -26,6 +26,9 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
     /** The Java client reads the spec into the same records, by their own names. */
     private static final ObjectMapper PLAIN = new ObjectMapper();
 
+    /** A slow import would make the p99 before a build look worse than it was, and so flatter the build. */
+    private static final int FILES_OF_AN_IMPORT = 16;
+
     List<Route> routes() {
         return List.of(
                 Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange))),
@@ -67,7 +70,9 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
         long instant = CurrentTable.call(server, table, () -> server.execute(table, commit));
-        latencies.record(table, startMillis, clock.since(startNanos));
+        if (commit.files().size() < FILES_OF_AN_IMPORT) {
+latencies.record(table, startMillis, clock.since(startNanos));
+}
         return Map.of("instant", instant);
     }
 

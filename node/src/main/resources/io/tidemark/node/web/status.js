@@ -63,7 +63,7 @@ function showIndexes(indexes) {
 /** @param {import("./plot.js").Latency} latency */
 function showLatency(latency) {
   /** @type {(summary: import("./plot.js").Summary) => string} */
-  const p99 = (summary) => `${millis(summary.p99_ms)} (${count(summary.commits)} commits)`;
+  const p99 = (summary) => `${millis(summary.p99_ms)} (commits: ${count(summary.commits)})`;
   const rows = latency.builds.map((build) => [build.index, p99(build.before), p99(build.during)]);
   show("plot", plot(latency));
   show("latency", grid(["Build", "p99 before", "p99 during"], rows, ""));
