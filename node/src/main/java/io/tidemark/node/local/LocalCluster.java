@@ -55,7 +55,7 @@ public final class LocalCluster {
     public static LocalCluster open(Path dir) {
         Path file = dir.resolve(FILE);
         if (!Files.exists(file)) {
-            throw ErrorCode.NOT_FOUND.error("There is no cluster in " + dir + ": it has no " + FILE);
+            throw ErrorCode.INVALID.error("There is no cluster in " + dir + ": it has no " + FILE);
         }
         try {
             return new LocalCluster(dir, Map.of(), JSON.readValue(file.toFile(), Description.class));
