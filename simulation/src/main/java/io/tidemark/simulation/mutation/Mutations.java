@@ -77,13 +77,17 @@ final class Mutations {
                     new Edit("Settling", "snapshot.retainedFiles()", "snapshot.filesAt(snapshot.instant())")),
             new Mutation(
                     "settle-debt",
-                    "Settling reads the key columns of files that are an index's debt",
-                    "Leave those files out",
+                    "Settling reads the key columns of the record-key index's debt",
+                    "Trust the index for those files too",
                     new Edit(
-                            "Settling",
-                            "snapshot.retainedFiles()",
-                            "snapshot.retainedFiles().filter(f -> snapshot.indexes().values().stream()"
-                                    + ".noneMatch(i -> i.ready() && i.coverage().debt().contains(f.id())))")),
+                            "SuspectSearch",
+                            "List<Search> searches = new ArrayList<>();",
+                            "List<Search> searches = new ArrayList<>(); index.coverage().debt().forEach(id -> narrowed.put(id, new int[0]));")),
+            new Mutation(
+                    "settle-by-index",
+                    "Settling by the record-key index checks every row that it points to",
+                    "Ignore files with many such rows",
+                    new Edit("SuspectSearch", "&& !suspects.crowded().contains(id)", "")),
             new Mutation(
                     "compaction-settled",
                     "Compaction's output is settled only as far as its inputs were",
@@ -173,13 +177,17 @@ final class Mutations {
             new Mutation(
                             "ended-pin",
                             "Work whose pin has ended cannot commit",
-                            "Let jobs fail at once and leave their tasks running; don't check the pin",
+                            "Let a slow job end its pin and leave its tasks running; don't check the pin",
                             new Edit("Compacted", "settledThrough >= Checks.pin(state, pin).settledThrough()", "true"),
                             new Edit("VectorsGrown", "Checks.pin(state, pin);", ""),
                             new Edit("FilesCovered", "Checks.pin(state, pin);", ""))
                     .after(
                             new Edit("Job", "left.forEach(task -> task.cancel(false));", ""),
-                            new Edit("TaskBoard", "++ticket.failures < MAX_FAILURES", "false")),
+                            new Edit(
+                                    "Job",
+                                    "while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {",
+                                    "for (int waits = 0; !term.scheduler().awaitDone(either, CHECK_INTERVAL); waits++) {"
+                                            + "if (waits > 8 && snapshot.pins().containsKey(pin)) throw ErrorCode.REFUSED.error(\"Too slow\");")),
             new Mutation(
                     "void-first",
                     "An upload is deleted only after a record has made its commit impossible",

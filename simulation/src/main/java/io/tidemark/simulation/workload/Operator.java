@@ -11,6 +11,7 @@ import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.LimitIndex;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
@@ -83,6 +84,11 @@ final class Operator {
                 List.of("tag", "leg"),
                 List.of(schema.columns().getLast().name()));
         Layout layout = dice.among(Layout.SORTED, Layout.HASH);
+        // Settling uses this one, so it needs to be common.
+        if (schema.keyed() && dice.chance(0.3)) {
+            columns = schema.keyColumns().stream().map(Column::name).toList();
+            layout = Layout.HASH;
+        }
         // The name says what the index is, so a question stays valid if it is dropped and built again.
         client.plan(String.join("-", columns) + "." + layout, columns, layout, dice.among(0, 0, 5, 30));
     }
