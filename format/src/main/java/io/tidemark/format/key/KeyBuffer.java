@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
-import io.tidemark.format.sort.PaddedBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -15,7 +14,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.UUID;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,51 +177,49 @@ public final class KeyBuffer {
 
     /**
      * Appends whole one-column keys of binary or text, as {@link #putBytes} and {@link #endKey} would, but faster. Value
-     * {@code i} starts at {@code starts(i)}.
+     * {@code i} is {@code source[bounds[i] + gap, bounds[i + 1])}.
      */
-    public void putAll(byte[] source, IntUnaryOperator starts, IntUnaryOperator lengths, int from, int to) {
+    public void putAll(byte[] source, int[] bounds, int gap, int from, int to) {
         reserveKeys(to - from);
+        reserve((long) bounds[to] - bounds[from] + (to - from) + SHORT_BYTES);
+        byte[] target = bytes;
+        int[] ends = offsets;
+        int slot = count + 1 - from;
         int end = size;
-        for (int i = from, slot = count + 1; i < to; i++, slot++) {
-            int start = starts.applyAsInt(i);
-            int length = lengths.applyAsInt(i);
-            if (fitsPadded(source, start, length, end) && length > 0 && source[start] != 0) {
-                PaddedBytes.copy(source, start, bytes, end, length);
-                end += length;
-            } else {
-                size = end;
-                putBytes(source, start, length, true);
-                end = size;
+        for (int i = from; i < to; i++) {
+            int start = bounds[i] + gap;
+            int length = bounds[i + 1] - start;
+            if (length == 0 || source[start] == 0) {
+                target[end++] = 0;
             }
-            offsets[slot] = end;
+            end = copy(source, start, length, target, end);
+            ends[slot + i] = end;
         }
         size = end;
         count += to - from;
     }
 
-    /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes(from)} and so on. */
-    public void putAll(KeyBuffer source, IntUnaryOperator indexes, int from, int to) {
+    /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes[from]} and so on. */
+    public void putAll(KeyBuffer source, int[] indexes, int from, int to) {
         reserveKeys(to - from);
+        byte[] sourceBytes = source.bytes;
+        int[] bounds = source.offsets;
+        long total = SHORT_BYTES;
+        for (int i = from; i < to; i++) {
+            total += bounds[indexes[i] + 1] - bounds[indexes[i]];
+        }
+        reserve(total);
+        byte[] target = bytes;
+        int[] ends = offsets;
+        int slot = count + 1 - from;
         int end = size;
-        for (int i = from, slot = count + 1; i < to; i++, slot++) {
-            int index = indexes.applyAsInt(i);
-            int start = source.offsets[index];
-            int length = source.offsets[index + 1] - start;
-            if (fitsPadded(source.bytes, start, length, end)) {
-                PaddedBytes.copy(source.bytes, start, bytes, end, length);
-            } else {
-                size = end;
-                putEncoded(source, index);
-            }
-            end += length;
-            offsets[slot] = end;
+        for (int i = from; i < to; i++) {
+            int start = bounds[indexes[i]];
+            end = copy(sourceBytes, start, bounds[indexes[i] + 1] - start, target, end);
+            ends[slot + i] = end;
         }
         size = end;
         count += to - from;
-    }
-
-    private boolean fitsPadded(byte[] source, int start, int length, int end) {
-        return length <= Math.min(source.length - start, bytes.length - end) - PaddedBytes.PADDING;
     }
 
     private void reserveKeys(int more) {

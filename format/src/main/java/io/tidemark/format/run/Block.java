@@ -13,6 +13,9 @@ abstract sealed class Block permits HashBlock, SortedBlock {
         return layout == Layout.HASH ? new HashBlock() : new SortedBlock();
     }
 
+    /** Another block for the same thread, with which this one may share its scratch memory. */
+    abstract Block sibling();
+
     /** Decodes at least the entries from one cut to the other. Bad bytes throw any runtime exception. */
     abstract void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to);
 

@@ -13,6 +13,11 @@ final class HashBlock extends Block {
     private long[] numbers = {};
 
     @Override
+    Block sibling() {
+        return new HashBlock();
+    }
+
+    @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
         long lowest = HashCuts.hash(from);
         long highest = to == null ? HASH_MASK : HashCuts.hash(to);

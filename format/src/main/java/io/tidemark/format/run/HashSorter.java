@@ -138,7 +138,7 @@ final class HashSorter implements EntrySorter {
             sort.sort(partitions[partition], 0, sizes[partition], indexBits());
             drain(partition, (HashEncoder) encoder);
         }
-        usePartitions(0);
+        Arrays.fill(sizes, 0);
         size = 0;
     }
 

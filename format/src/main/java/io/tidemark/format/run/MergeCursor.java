@@ -31,14 +31,15 @@ final class MergeCursor {
             ShardReader shard,
             Renumbering renumbering,
             RangeMerge range,
-            int chunkBytes) {
+            int chunkBytes,
+            Block block) {
         this.store = store;
         this.scheduler = scheduler;
 
         this.renumbering = renumbering;
         this.from = range.from();
         this.chunkBytes = chunkBytes;
-        this.block = Block.of(shard.directory().layout());
+        this.block = block;
         Directory directory = shard.directory();
         IntFunction<Cut> floors = index -> renumbering.toMerged(directory.floor(index));
         Cut to = range.to();

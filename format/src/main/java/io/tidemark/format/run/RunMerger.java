@@ -67,9 +67,10 @@ public final class RunMerger {
                 .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
                 .toList();
         int chunkBytes = Math.min(MAX_CHUNK_BYTES, limits.mergeReadBytes() / Math.max(1, sources.size()));
+        Block first = Block.of(layout);
         return scheduler.map(sources, PARALLEL_READS, source -> {
             ShardReader shard = ShardReader.open(store, cache, limits, layout, source.address());
-            return new MergeCursor(store, scheduler, shard, source.renumbering(), range, chunkBytes);
+            return new MergeCursor(store, scheduler, shard, source.renumbering(), range, chunkBytes, first.sibling());
         });
     }
 

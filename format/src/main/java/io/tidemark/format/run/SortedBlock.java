@@ -14,40 +14,62 @@ final class SortedBlock extends Block {
     int[] firstEntries = {0};
     int keys;
 
-    private long[] sharedLengths = {};
-    private long[] suffixLengths = {};
-    private long[] entriesLessOne = {};
-    private long[] gaps = {};
+    private final Streams streams;
+
+    /** A block's numbers, while it is being decoded. */
+    private static final class Streams {
+        long[] sharedLengths = {};
+        long[] suffixLengths = {};
+        long[] entriesLessOne = {};
+        long[] gaps = {};
+    }
+
+    SortedBlock() {
+        this(new Streams());
+    }
+
+    private SortedBlock(Streams streams) {
+        this.streams = streams;
+    }
+
+    @Override
+    Block sibling() {
+        return new SortedBlock(streams);
+    }
 
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
         keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0xFFFF, entries + 1);
         size = entries;
         reserve();
-        int at = Bits.readStream(bytes, start + Short.BYTES, sharedLengths, 0, keys);
-        at = Bits.readStream(bytes, at, suffixLengths, 0, keys);
-        at = Bits.readStream(bytes, at, entriesLessOne, 0, keys);
-        at = Bits.readStream(bytes, at, gaps, 0, size);
-        decodeOrdinals();
-        decodeKeys(bytes, at);
+        int at = Bits.readStream(bytes, start + Short.BYTES, streams.sharedLengths, 0, keys);
+        at = Bits.readStream(bytes, at, streams.suffixLengths, 0, keys);
+        at = Bits.readStream(bytes, at, streams.entriesLessOne, 0, keys);
+        at = Bits.readStream(bytes, at, streams.gaps, 0, size);
+        decodeOrdinals(streams.entriesLessOne, streams.gaps);
+        decodeKeys(bytes, at, streams.sharedLengths, streams.suffixLengths);
     }
 
     private void reserve() {
-        if (sharedLengths.length < keys) {
-            int capacity = Math.max(keys, Math.min(MAX_ENTRIES, 2 * sharedLengths.length));
-            sharedLengths = new long[capacity];
-            suffixLengths = new long[capacity];
-            entriesLessOne = new long[capacity];
+        int capacity = Math.min(MAX_ENTRIES, keys + keys / 4);
+        if (streams.sharedLengths.length < keys) {
+            streams.sharedLengths = new long[capacity];
+            streams.suffixLengths = new long[capacity];
+            streams.entriesLessOne = new long[capacity];
+        }
+        if (keyOffsets.length <= keys) {
             keyOffsets = new int[capacity + 1];
             firstEntries = new int[capacity + 1];
         }
-        if (gaps.length < size) {
-            gaps = new long[size];
+        if (streams.gaps.length < size) {
+            streams.gaps = new long[size];
+        }
+        if (ordinals.length < size) {
             ordinals = new int[size];
         }
     }
 
-    private void decodeOrdinals() {
+    private void decodeOrdinals(long[] entriesLessOne, long[] gaps) {
         // One pass with no branch on where keys end: each key's first entry is marked, and resets the sum.
         Arrays.fill(ordinals, 0, size, -1);
         int entry = 0;
@@ -67,7 +89,7 @@ final class SortedBlock extends Block {
         }
     }
 
-    private void decodeKeys(byte[] bytes, int start) {
+    private void decodeKeys(byte[] bytes, int start, long[] sharedLengths, long[] suffixLengths) {
         long total = 0;
         long suffixBytes = 0;
         for (int key = 0; key < keys; key++) {

@@ -106,9 +106,11 @@ public final class KeySort {
 
     private int survey(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
         windowCode.clear();
+        long[] pending = records;
+        int mask = indexMask;
         int longest = 0;
         for (int rank = from; rank < to; rank++) {
-            int index = index(rank);
+            int index = (int) pending[rank] & mask;
             int start = offsets[index] + depth;
             int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
             windowCode.see(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left);
@@ -118,12 +120,14 @@ public final class KeySort {
     }
 
     private void loadCoded(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
+        long[] pending = records;
+        int mask = indexMask;
+        int shift = indexBits;
         for (int rank = from; rank < to; rank++) {
-            int index = index(rank);
+            int index = (int) pending[rank] & mask;
             int start = offsets[index] + depth;
             int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
-            records[rank] =
-                    windowCode.of(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left) << indexBits | index;
+            pending[rank] = windowCode.of(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left) << shift | index;
         }
     }
 

@@ -63,6 +63,11 @@ public final class Page {
         return valueCount == count ? toEntry - fromEntry : occurrences(definitions, fromEntry, toEntry, maxDefinition);
     }
 
+    /** The {@link #slot} of each value, if the page uses a dictionary. */
+    public int[] ids() {
+        return ids;
+    }
+
     public boolean usesDictionary() {
         return dictionary != null;
     }

@@ -29,6 +29,15 @@ public final class PlainValues {
         return width > 0 ? width : ends[index + 1] - ends[index] - Integer.BYTES;
     }
 
+    public boolean fixedWidth() {
+        return width > 0;
+    }
+
+    /** Unless the width is fixed, value {@code i} is its 4-byte length and its bytes, from bound {@code i} to the next. */
+    public int[] bounds() {
+        return ends;
+    }
+
     public long sizeInBytes() {
         return bytes.length + (long) ends.length * Integer.BYTES;
     }

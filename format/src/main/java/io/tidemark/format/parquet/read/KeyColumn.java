@@ -83,7 +83,7 @@ final class KeyColumn {
                 to++;
             }
             if (page.usesDictionary()) {
-                keys.putAll(known, page::slot, value, value + to - from);
+                keys.putAll(known, page.ids(), value, value + to - from);
             } else {
                 conversion.keys(page.values(), value, value + to - from, keys, last);
             }

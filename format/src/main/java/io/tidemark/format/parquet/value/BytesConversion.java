@@ -34,10 +34,10 @@ enum BytesConversion implements Conversion {
 
     @Override
     public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
-        if (last) {
-            keys.putAll(values.bytes(), values::start, values::length, from, to);
+        if (last && !values.fixedWidth() && from < to) {
+            keys.putAll(values.bytes(), values.bounds(), Integer.BYTES, from, to);
         } else {
-            Conversion.super.keys(values, from, to, keys, false);
+            Conversion.super.keys(values, from, to, keys, last);
         }
     }
 }
