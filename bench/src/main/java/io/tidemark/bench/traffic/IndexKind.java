@@ -3,12 +3,15 @@ package io.tidemark.bench.traffic;
 import io.tidemark.bench.workload.Rows;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.format.run.Layout;
 import java.util.Locale;
 
 /** The indexes that benchmarks build. */
 public enum IndexKind {
     /** On the record key, or on {@code shipment_id} when the table has none. */
     KEY,
+    /** The same columns in the sorted layout. */
+    SORTED_KEY,
     POSTCODE,
     /** On a column with five values. */
     STATUS;
@@ -19,13 +22,13 @@ public enum IndexKind {
 
     public IndexDefinition definition(TableShape shape) {
         return switch (this) {
-            case KEY ->
+            case KEY, SORTED_KEY ->
                 IndexDefinition.of(
                                 indexName(),
                                 shape.key() == TableShape.Key.COMPOSITE
                                         ? new String[] {Rows.SHIPMENT_ID, Rows.EVENT_SEQ}
                                         : new String[] {Rows.SHIPMENT_ID})
-                        .layout(io.tidemark.format.run.Layout.HASH);
+                        .layout(this == KEY ? Layout.HASH : Layout.SORTED);
             case POSTCODE -> IndexDefinition.of(indexName(), Rows.POSTCODE);
             case STATUS -> IndexDefinition.of(indexName(), Rows.STATUS);
         };

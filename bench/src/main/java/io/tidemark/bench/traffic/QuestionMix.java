@@ -33,7 +33,7 @@ public final class QuestionMix {
     public Question next(IndexKind kind) {
         double share = Mix.fraction(draw());
         return switch (kind) {
-            case KEY -> {
+            case KEY, SORTED_KEY -> {
                 if (share < 0.4) {
                     yield ledger.recent(RECENT, draw())
                             .map(commit -> keyOfBatch(commit.batch()))

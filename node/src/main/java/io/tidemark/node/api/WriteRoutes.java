@@ -71,8 +71,8 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
         String table = Paths.table(exchange);
         long instant = CurrentTable.call(server, table, () -> server.execute(table, commit));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
-latencies.record(table, startMillis, clock.since(startNanos));
-}
+            latencies.record(table, startMillis, clock.since(startNanos));
+        }
         return Map.of("instant", instant);
     }
 
