@@ -16,6 +16,10 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
     private static final int SMALLEST_PIECES_PER_SLOT = 12;
     private static final int RANGES_PER_SLOT = 4;
+    // A request costs about as much as merging this many entries.
+    private static final int ENTRIES_PER_READ = 1 << 15;
+    // Up to this many tasks, keeping slots busy is worth the smaller reads. Beyond it the store is the limit.
+    private static final int AMPLE_FAN = 128;
 
     BackfillSizes {
         slots = Math.max(1, slots);
@@ -23,7 +27,8 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
 
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft) {
-        long tapered = Math.max(rowsLeft / (2L * slots), segmentRows / ((long) SMALLEST_PIECES_PER_SLOT * slots));
+        long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, 2L * Math.max(AMPLE_FAN, slots));
+        long tapered = Math.max(rowsLeft / (2L * slots), segmentRows / mostPieces);
         long wanted = Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
         long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
@@ -31,9 +36,11 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     }
 
     /** Ranges are of one size, so they come in whole rounds over the slots. */
-    int ranges(long segmentRows) {
+    int ranges(long segmentRows, int pieces) {
         long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
-        long ranges = Math.ceilDiv(segmentRows, rows);
+        long worthReading = Math.max(Math.min(slots, AMPLE_FAN), segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
+        long ranges = Math.max(
+                Math.ceilDiv(segmentRows, 2 * largestRows()), Math.min(Math.ceilDiv(segmentRows, rows), worthReading));
         return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);
     }
 

@@ -62,7 +62,7 @@ final class SegmentBackfill {
         }
         List<Run> pieces = Stream.concat(segment.pieceRuns().stream(), job.awaitAll(sorting).stream())
                 .toList();
-        int ranges = sizes().ranges(rows);
+        int ranges = sizes().ranges(rows, pieces.size());
         // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
         TableState cut = term.record(
                         new SegmentCut(index.id(), segment.fromId(), MergePlan.cuts(index.layout(), pieces, ranges)))

@@ -24,9 +24,16 @@ class BackfillSizesTest {
     }
 
     @Test
-    void rangesComeInWholeRoundsWithinTheFan() {
-        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS)).isEqualTo(40);
-        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0).ranges(ROWS)).isEqualTo(BackfillSizes.MAX_FAN);
-        assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0)).isEqualTo(1);
+    void rangesComeInWholeRounds() {
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(40);
+        assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void manySlotsDoNotMakeAShuffleOfTinyReads() {
+        long rows = 1_500_000_000;
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).pieceRows(rows, 1)).isEqualTo(rows / 256);
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).ranges(rows, 240)).isEqualTo(200);
+        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0).ranges(rows, 512)).isEqualTo(128);
     }
 }
