@@ -16,8 +16,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TidemarkClient implements AutoCloseable {
     private final SystemScheduler scheduler = new SystemScheduler();
-    private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
-        Thread thread = new Thread(work, "tidemark-http");
-        thread.setDaemon(true);
-        return thread;
-    });
+
     private final Servers servers;
     private final @Nullable ObjectStore store;
 
     private TidemarkClient(Builder builder) {
         boolean plain = builder.urls.stream().noneMatch(url -> "https".equals(url.getScheme()));
         SSLContext tls = plain ? Certificates.trustingNone() : builder.tls;
-        this.servers = new Servers(builder.urls, builder.token, tls, builder.patience, threads);
+        this.servers = new Servers(builder.urls, builder.token, tls, builder.patience);
         this.store = builder.store;
     }
 

@@ -17,7 +17,6 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -51,12 +50,7 @@ public final class Servers {
     private final AtomicInteger turn =
             new AtomicInteger(java.util.concurrent.ThreadLocalRandom.current().nextInt());
 
-    public Servers(
-            List<URI> urls,
-            @Nullable String token,
-            @Nullable SSLContext tls,
-            Duration patience,
-            ExecutorService threads) {
+    public Servers(List<URI> urls, @Nullable String token, @Nullable SSLContext tls, Duration patience) {
         if (urls.isEmpty()) {
             throw ErrorCode.INVALID.error("Cannot connect: give at least one server URL");
         }
@@ -66,7 +60,8 @@ public final class Servers {
         HttpClient.Builder builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)
-                .executor(threads);
+                // Nothing here blocks, and each hand-over between threads would add to the call's time.
+                .executor(Runnable::run);
         this.http = (tls == null ? builder : builder.sslContext(tls)).build();
         this.endpoints = urls.stream().map(url -> new Endpoint(http, url)).toList();
         this.token = token;

@@ -11,6 +11,7 @@ import io.tidemark.store.Upload;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,27 +55,41 @@ public final class PartWriter {
                     file.write(row);
                 }
             }
-            CompletableFuture<Map<Long, byte[]>> sections =
-                    count == 0 ? CompletableFuture.completedFuture(Map.of()) : sidecar.finish();
-            ParquetSource data = file == null ? null : file.finish(scheduler.await(location));
             TableSpec spec = scheduler.await(table);
-            PartToken token =
-                    new PartToken(spec.id(), new UploadName(spec.instant(), unique), data == null ? 0 : data.size());
-            CompletableFuture<?> sidecarStored = putSidecar(token, count, data, sections);
-            if (data != null) {
-                upload.finish();
-            }
-            scheduler.await(sidecarStored);
-            return token.toString();
+            return finish(spec.id(), new UploadName(spec.instant(), unique), count, sidecar, file, upload)
+                    .toString();
         }
     }
 
-    private CompletableFuture<?> putSidecar(
-            PartToken token, int rows, @Nullable ParquetSource data, CompletableFuture<Map<Long, byte[]>> sections) {
-        int footerChecksum = data == null ? 0 : data.footerChecksum();
-        return scheduler.start(() -> store.put(
-                token.sidecarLocation(),
-                new Sidecar(rows, token.dataSize(), footerChecksum, scheduler.await(sections)).encode()));
+    /** Each of the two objects is encoded and stored by a thread of its own. They meet only to pass on the file's size. */
+    private PartToken finish(
+            String tableId,
+            UploadName name,
+            int rows,
+            SidecarBuilder sidecar,
+            @Nullable ParquetWriter file,
+            Upload upload) {
+        CompletableFuture<Optional<ParquetSource>> encoded = new CompletableFuture<>();
+        CompletableFuture<PartToken> stored = scheduler.fork(() -> {
+            Map<Long, byte[]> sections = rows == 0 ? Map.of() : sidecar.finish();
+            Optional<ParquetSource> data = scheduler.await(encoded);
+            PartToken token =
+                    new PartToken(tableId, name, data.map(ParquetSource::size).orElse(0L));
+            int footerChecksum = data.map(ParquetSource::footerChecksum).orElse(0);
+            store.put(token.sidecarLocation(), new Sidecar(rows, token.dataSize(), footerChecksum, sections).encode());
+            return token;
+        });
+        try {
+            encoded.complete(
+                    Optional.ofNullable(file).map(writer -> writer.finish(PartToken.dataLocation(tableId, name))));
+        } finally {
+            // Frees the other thread if encoding failed.
+            encoded.cancel(false);
+        }
+        if (file != null) {
+            upload.finish();
+        }
+        return scheduler.await(stored);
     }
 
     private static int countRow(int earlierRows) {

@@ -44,21 +44,19 @@ final class SidecarBuilder {
         }
     }
 
-    /** Starts to sort and encode the sections, by id. */
-    CompletableFuture<Map<Long, byte[]>> finish() {
+    /** Sorts and encodes the sections, side by side, and returns them by id. */
+    Map<Long, byte[]> finish() {
         List<Object[]> batch = takeBatch();
         List<Section> all = scheduler.await(sections);
-        return scheduler.fork(() -> {
-            List<byte[]> encoded = scheduler.map(all, all.size(), section -> {
-                section.add(batch);
-                return section.finish.get();
-            });
-            Map<Long, byte[]> byId = new LinkedHashMap<>();
-            for (int i = 0; i < all.size(); i++) {
-                byId.put(all.get(i).id, encoded.get(i));
-            }
-            return byId;
+        List<byte[]> encoded = scheduler.map(all, all.size(), section -> {
+            section.add(batch);
+            return section.finish.get();
         });
+        Map<Long, byte[]> byId = new LinkedHashMap<>();
+        for (int i = 0; i < all.size(); i++) {
+            byId.put(all.get(i).id, encoded.get(i));
+        }
+        return byId;
     }
 
     private List<Object[]> takeBatch() {
