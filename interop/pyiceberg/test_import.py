@@ -48,6 +48,12 @@ class ImportTest(TableTest):
             self.import_folder()
         self.assertFalse(catalog().table_exists(self.identifier))
 
+    def test_a_folder_that_another_format_governs_is_refused(self) -> None:
+        self.put("day=1/a.parquet", pa.table({"id": [1]}))
+        self.put("_delta_log/0.checkpoint.parquet", pa.table({"id": [1]}))
+        with self.assertRaisesRegex(RuntimeError, "decides which of its rows are live"):
+            self.import_folder()
+
     def test_a_file_with_other_field_ids_is_not_served_until_it_is_rewritten(self) -> None:
         self.create([], a="long", b="long")
         swapped = pa.schema([pa.field(name, pa.int64(), metadata={"PARQUET:field_id": n}) for name, n in ["a2", "b1"]])

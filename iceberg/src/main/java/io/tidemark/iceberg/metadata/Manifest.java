@@ -54,7 +54,7 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
     public record Entry(ContentFile<?> file, long sequenceNumber) {}
 
     /** A stored manifest, as a manifest list names it. */
-    public record Stored(String path, long length, Manifest manifest) {}
+    public record Stored(StructLike listRow) {}
 
     /** One manifest for each spec and kind of file among the entries. */
     public static List<Manifest> of(List<Entry> entries, IcebergView view, long snapshotId, boolean added) {
@@ -85,32 +85,14 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
                 .named("manifest_file")
                 .meta("format-version", String.valueOf(FORMAT_VERSION))
                 .build()) {
-            manifests.forEach(stored -> list.add(stored.manifest.listRow(stored.path, stored.length)));
+            manifests.forEach(stored -> list.add(stored.listRow));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return out.toByteArray();
     }
 
-    private boolean holdsDeletes() {
-        return entries.getFirst().file instanceof DeleteFile;
-    }
-
-    private <F extends ContentFile<F>> void writeEntries(ManifestWriter<F> manifest, Class<F> kind) {
-        try (manifest) {
-            for (Entry entry : entries) {
-                if (added) {
-                    manifest.add(kind.cast(entry.file), entry.sequenceNumber);
-                } else {
-                    manifest.existing(kind.cast(entry.file), snapshotId, entry.sequenceNumber, entry.sequenceNumber);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private StructLike listRow(String path, long length) {
+    public Stored storedAt(String path, long length) {
         var sequenceNumbers = entries.stream().mapToLong(Entry::sequenceNumber).summaryStatistics();
         long rows =
                 entries.stream().mapToLong(entry -> entry.file.recordCount()).sum();
@@ -130,6 +112,24 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
         row.setField(ManifestFile.ADDED_ROWS_COUNT.name(), added ? rows : 0L);
         row.setField(ManifestFile.EXISTING_ROWS_COUNT.name(), added ? 0L : rows);
         row.setField(ManifestFile.DELETED_ROWS_COUNT.name(), 0L);
-        return row;
+        return new Stored(row);
+    }
+
+    private boolean holdsDeletes() {
+        return entries.getFirst().file instanceof DeleteFile;
+    }
+
+    private <F extends ContentFile<F>> void writeEntries(ManifestWriter<F> manifest, Class<F> kind) {
+        try (manifest) {
+            for (Entry entry : entries) {
+                if (added) {
+                    manifest.add(kind.cast(entry.file), entry.sequenceNumber);
+                } else {
+                    manifest.existing(kind.cast(entry.file), snapshotId, entry.sequenceNumber, entry.sequenceNumber);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -45,7 +45,7 @@ public final class MetadataFolder {
         manifest.entries()
                 .forEach(entry -> content.append('\n').append(entry.file().location()));
         String name = "manifest-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
-        return new Manifest.Stored(path(name), ensure(name, manifest::encode), manifest);
+        return manifest.storedAt(path(name), ensure(name, manifest::encode));
     }
 
     /** Returns the list's path. The manifests are asked for only if the list does not exist yet. */

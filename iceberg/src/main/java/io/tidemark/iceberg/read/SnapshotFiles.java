@@ -24,6 +24,10 @@ final class SnapshotFiles {
     static final int BATCH_FILES = 512;
 
     private static final int PARALLEL_WRITES = 16;
+    private static final long CACHED_BYTES_PER_FILE = 32;
+
+    /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */
+    private record BlockKey(String folder, List<Long> fileIds, long deadRows, boolean justAdded) {}
 
     record Described(
             DataFile source,
@@ -48,7 +52,19 @@ final class SnapshotFiles {
     }
 
     List<Described> describe(List<DataFile> files) {
-        Map<Long, RoaringBitmap> dead = table.reader().deadPositions(files, table.lastInstantOf(snapshot));
+        return describe(files, deadPositions(files));
+    }
+
+    private Map<Long, RoaringBitmap> deadPositions(List<DataFile> files) {
+        long at = table.lastInstantOf(snapshot);
+// Each question costs the reader a look at the log, so files that nothing can have touched are left out.
+List<DataFile> touched = files.stream()
+.filter(file -> file.vector() != null || !table.state().tail().between(file.settledThrough(), at).isEmpty())
+.toList();
+return touched.isEmpty() ? Map.of() : table.reader().deadPositions(touched, at);
+    }
+
+    private List<Described> describe(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
         return context.scheduler()
                 .map(files, PARALLEL_WRITES, file -> describe(file, dead.getOrDefault(file.id(), new RoaringBitmap())));
     }
@@ -85,13 +101,25 @@ final class SnapshotFiles {
     private List<Manifest.Stored> missingManifest(String name) {
         String path = folder.path(name);
         Manifest.Entry entry = new Manifest.Entry(table.iceberg().dataFile(path, 1, 1, Map.of()), 1);
-        return List.of(new Manifest.Stored(path, 1, new Manifest(table.iceberg().spec(0), 1, false, List.of(entry))));
+        return List.of(new Manifest(table.iceberg().spec(0), 1, false, List.of(entry)).storedAt(path, 1));
     }
 
     private List<Manifest.Stored> manifestsOf(List<DataFile> block) {
+        Map<Long, RoaringBitmap> dead = deadPositions(block);
+        BlockKey key = new BlockKey(
+                table.state().paths().iceberg(snapshot.timeMillis()),
+                block.stream().map(DataFile::id).toList(),
+                dead.values().stream()
+                        .mapToLong(RoaringBitmap::getLongCardinality)
+                        .sum(),
+                block.getLast().addedAt() == snapshot.instant());
+        return context.cache().get(key, () -> writeManifests(block, dead), _ -> CACHED_BYTES_PER_FILE * block.size());
+    }
+
+    private List<Manifest.Stored> writeManifests(List<DataFile> block, Map<Long, RoaringBitmap> dead) {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
-        for (Described file : describe(block)) {
+        for (Described file : describe(block, dead)) {
             long addedAt = file.source.addedAt();
             (addedAt == snapshot.instant() ? added : existing).add(new Manifest.Entry(file.data, addedAt));
             if (file.deletes != null) {

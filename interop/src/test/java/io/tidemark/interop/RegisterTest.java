@@ -1,0 +1,105 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TestTables;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Registering a table of another catalog imports it. */
+class RegisterTest {
+    private static final Schema SCHEMA = new Schema(Types.NestedField.required(1, "id", Types.IntegerType.get()));
+
+    @TempDir
+    static Path folder;
+
+    static TestCluster cluster;
+    static RESTCatalog catalog;
+
+    @BeforeAll
+    static void start() {
+        cluster = new TestCluster(folder);
+        catalog = StockClients.connect(cluster.url(0), Map.of());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        catalog.close();
+        cluster.close();
+    }
+
+    @Test
+    void aTableComesWithItsRowsAndKeepsItsFiles() {
+        Table source = source("plain");
+        DataFile file = StockClients.writeFile(source, List.of(new Object[] {1}, new Object[] {2}));
+        source.newAppend().appendFile(file).commit();
+        register("plain", source);
+        assertThat(cluster.scan("plain")).containsExactly(List.of("1"), List.of("2"));
+        catalog.dropTable(TableIdentifier.of("default", "plain"), true);
+        register("plain", source);
+        assertThat(cluster.scan("plain")).hasSize(2);
+    }
+
+    @Test
+    void equalityDeletesAreRefused() {
+        Table source = source("equality");
+        source.newAppend()
+                .appendFile(StockClients.writeFile(source, List.<Object[]>of(new Object[] {1})))
+                .commit();
+        DataFile keys = StockClients.writeFile(source, List.<Object[]>of(new Object[] {1}));
+        source.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(source.spec())
+                        .ofEqualityDeletes(1)
+                        .withPath(keys.location())
+                        .withFileSizeInBytes(keys.fileSizeInBytes())
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        assertThatThrownBy(() -> register("equality", source)).hasMessageContaining("equality deletes");
+        assertThat(cluster.client.tableNames()).doesNotContain("equality");
+    }
+
+    @Test
+    void metadataCannotLeadOutsideTheAllowedPlaces() {
+        Table source = source("outside");
+        source.updateProperties()
+                .set(
+                        TableProperties.WRITE_DATA_LOCATION,
+                        folder.resolve("private").toString())
+                .commit();
+        source.newAppend()
+                .appendFile(StockClients.writeFile(source, List.<Object[]>of(new Object[] {1})))
+                .commit();
+        assertThatThrownBy(() -> register("outside", source)).hasMessageContaining("not inside an allowed place");
+    }
+
+    private static Table source(String name) {
+        return TestTables.create(
+                folder.resolve("lake").resolve(name).toFile(), name, SCHEMA, PartitionSpec.unpartitioned(), 2);
+    }
+
+    private static void register(String name, Table source) {
+        String path = source.location() + "/metadata/current.metadata.json";
+        TableMetadataParser.overwrite(
+                ((BaseTable) source).operations().current(), new LocalFileIO().newOutputFile(path));
+        catalog.registerTable(TableIdentifier.of("default", name), path);
+    }
+}
