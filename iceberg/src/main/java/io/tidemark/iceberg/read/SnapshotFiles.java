@@ -57,11 +57,15 @@ final class SnapshotFiles {
 
     private Map<Long, RoaringBitmap> deadPositions(List<DataFile> files) {
         long at = table.lastInstantOf(snapshot);
-// Each question costs the reader a look at the log, so files that nothing can have touched are left out.
-List<DataFile> touched = files.stream()
-.filter(file -> file.vector() != null || !table.state().tail().between(file.settledThrough(), at).isEmpty())
-.toList();
-return touched.isEmpty() ? Map.of() : table.reader().deadPositions(touched, at);
+        // Each question costs the reader a look at the log, so files that nothing can have touched are left out.
+        List<DataFile> touched = files.stream()
+                .filter(file -> file.vector() != null
+                        || !table.state()
+                                .tail()
+                                .between(file.settledThrough(), at)
+                                .isEmpty())
+                .toList();
+        return touched.isEmpty() ? Map.of() : table.reader().deadPositions(touched, at);
     }
 
     private List<Described> describe(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
