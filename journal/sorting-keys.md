@@ -1,0 +1,76 @@
+# Sorting keys
+
+A build may spend 333 ns of one core on a shipment id and 250 ns on a postcode, everything included. Decompressing the id's
+pages alone takes 45 to 65 ns. This note is about the rest.
+
+Unless they say otherwise, figures are nanoseconds a row on one thread of a 32-core AMD EPYC virtual machine that other work kept
+busy, so only differences above about 15% mean anything. End-to-end figures are in
+[docs/performance/build.md](../docs/performance/build.md).
+
+## Records of 16 bytes, then of 8
+
+A 48-bit hash and a 23-bit row index don't fit one word, nor do an 8-byte postcode and its index. So the first version
+(`8439e49`) sorted two-word records by their top digit, recursively, with insertion sort at the leaves.
+
+| Keys already in memory, pieces of 8.4 million | 16 bytes: sort, merge | 8 bytes (`dbba845`): sort, merge |
+| --- | --- | --- |
+| UUID text, hashed | 82, 72 | 43, 34 |
+| Postcodes | 126, 37 | 96, 27 |
+| Integers, sorted | 252, 137 | 198, 108 |
+| Five values of up to 16 bytes | 41, 7 | 70, 9 |
+
+The second version gets to one word in two ways.
+
+- **Hashes** are dealt into partitions by their top bits as they arrive. The partition implies those bits, and the index takes
+  their place. A partition of 32,000 records and its copy fit the second-level cache.
+- **Other keys** are coded. One pass notes which byte values occur at each of 8 positions; the code is then a number whose digits
+  have those bases. A postcode shrinks from 64 bits to about 40, a shared prefix to nothing, and the bits that remain are dense, so
+  radix passes are not wasted on the gaps between letters. Keys that still tie go round again on their next bytes.
+
+Inside the cache it sorts from the lowest digit up, which has no branch to mispredict. Five values got slower, because a value
+longer than the window takes a second round where 11 bytes had been enough. That shape is still the fastest, so I let it be.
+
+## Fresh memory cost more than the sort
+
+The first profile had 26% of all samples in the kernel's page clearing, more than in the sort itself: about 3 ns for each byte
+that the process touched for the first time, probably since the host backs a virtual machine's pages only then. I had thought of
+allocation as nearly free. A task allocated 270 MB to sort in and 21 bytes a row to read into, and the collector walked those
+through the whole heap.
+
+Sorters and bulk buffers are now kept between tasks (`Spares`, `Buffers`), behind soft references so that they can't cause an
+out-of-memory error. With so little garbage a nursery of 64 MiB a slot is enough. Pre-touching the heap seemed to help the first
+build too (6.4 s against 7.5 s for 300 million ids on 8 cores, one run each, with other nursery sizes), but it makes every start slow
+and every idle worker large, so it is not the default.
+
+## Merging without a heap
+
+A tournament tree over 256 inputs makes eight unpredictable comparisons for each entry. The merge instead walks its range in
+windows of a few blocks, takes each input's entries below the window's end, and hands them to the same radix sort. For sorted keys it
+sorts each input's *distinct* keys, and their ordinals follow in runs. The block floors in the directories give the window ends, so
+memory stays bounded under any skew. I did not build the tree; the measurement that the design started from put a 64-way one, with
+writing, at 62 ns for postcodes, against 27 to 37 here.
+
+I expected the number of inputs not to matter. It does, somewhat: hashes take 40 ns from 12 inputs and 68 from 256, whose decoded
+blocks no longer share the cache. It was 85 until windows stopped regrowing their partitions.
+
+## The compiler's warm-up
+
+On a fresh worker the optimizing compiler used 10 to 19 core-seconds, a third of a whole 300-million-row build. It inlines the
+Parquet reader, the sorter and the encoder into a few huge methods, and compiles those again whenever a rare branch is first taken.
+
+| Option | Compiler seconds: ids, postcodes | Warm million rows a second per thread |
+| --- | --- | --- |
+| none | 9.7, 19.5 | 4.5, 4.3 |
+| `-XX:FreqInlineSize=100` | 5.2, 6.8 | 4.5, 4.2 |
+| `-XX:InlineSmallCode=1000` | 8.1, 9.9 | 4.5, 4.0 |
+| `-XX:MaxInlineLevel=4` | 7.3, 11.5 | 4.3, 4.0 |
+| `-XX:LoopMaxUnroll=2` | 11.1, 16.0 | 4.6, 4.2 |
+| no uncommon traps | 11.6, 16.2 | 4.2, 4.1 |
+
+Workers run with the first. Writing out the coder's 8-step loops, and hiding the hash's loop from the unroller, changed nothing
+that I could measure, so neither stayed.
+
+## What is left
+
+The profile is flat. For ids, zstd takes about a quarter; hashing, dealing, sorting, packing and the kernel's copies take 5 to 8%
+each. For postcodes the two coding passes take 12%, zstd 10%, and fetching each distinct key's bytes after the sort 6%.
