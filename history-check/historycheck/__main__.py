@@ -1,0 +1,79 @@
+"""The command line of bin/check-history."""
+
+import argparse
+import asyncio
+import json
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from .faults.cluster import NODE_OPTIONS
+from .faults.nemesis import ALL_FAULTS
+from .faults.trial import trial
+from .judge.history import judge
+from .load.driver import record
+from .record import CALLS, read_calls, read_faults
+
+
+def main() -> int:
+    parser = _parser()
+    options = parser.parse_args()
+    if options.command in ("run", "record") and options.dir and (options.dir / CALLS).exists():
+        parser.error(f"Cannot record into {options.dir}: it holds a record. Give another --dir.")
+    match options.command:
+        case "node-options":
+            print(*NODE_OPTIONS)
+        case "record":
+            record(options.dir, options.url, options.lake, options.seed, options.seconds, options.rate)
+        case "judge":
+            return _judge(options.dir)
+        case "run":
+            folder = (options.dir or Path(tempfile.mkdtemp(prefix="tidemark-history-"))).absolute()
+            print(f"Seed {options.seed}, {options.store} store, {options.seconds:g} s of faults, in {folder}", flush=True)
+            asyncio.run(trial(folder, options))
+            if _judge(folder):
+                return 1
+            if not options.dir:
+                shutil.rmtree(folder)
+    return 0
+
+
+def _judge(folder: Path) -> int:
+    verdict = judge(read_calls(folder), read_faults(folder))
+    print(verdict.text())
+    print(json.dumps(verdict.summary()))
+    return 0 if verdict.passed else 1
+
+
+def _parser() -> argparse.ArgumentParser:
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--seconds", type=float, default=60, help="how long the load lasts (default: 60)")
+    load.add_argument("--rate", type=float, default=1, help="multiplies the clients' pace (default: 1)")
+    load.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables")
+
+    parser = argparse.ArgumentParser(prog="check-history", description="Checks Tidemark's promises from outside, under faults.")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    run = commands.add_parser("run", parents=[load], help="start a cluster here, record it under faults, and judge the record")
+    run.add_argument("--dir", type=Path, help="keeps the record and the logs (default: a temporary folder, kept on failure)")
+    run.add_argument("--store", choices=["s3", "folder"], default="s3", help="s3 is MinIO behind proxies (default: s3)")
+    run.add_argument("--servers", type=int, default=3, help="(default: 3)")
+    run.add_argument("--workers", type=int, default=2, help="(default: 2)")
+    run.add_argument("--fault", action="append", choices=ALL_FAULTS, help="make only these kinds (default: all)")
+    run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
+    run.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "bin/tidemark", help="the tidemark command")
+
+    remote = commands.add_parser("record", parents=[load], help="record a running cluster; SIGTERM ends the load early")
+    remote.add_argument("--dir", type=Path, required=True, help="receives the record")
+    remote.add_argument("--url", action="append", required=True, help="a server; give each. The token is $TIDEMARK_TOKEN")
+    remote.add_argument("--lake", help="a folder or s3://bucket/prefix that the servers --allow, for registered files")
+
+    commands.add_parser("judge", help="judge a record").add_argument("--dir", type=Path, required=True, help="holds the record")
+    commands.add_parser("node-options", help="print the options that make nodes do their rare work often")
+    return parser
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,57 @@
+"""One process of the cluster, with its disk and its links."""
+
+import os
+import shutil
+import signal
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from .link import Link
+
+
+@dataclass(eq=False)
+class Node:
+    """Clients call `url`. Other nodes call `peer_url`, which goes through `peer_link`."""
+
+    name: str
+    url: str
+    peer_url: str
+    peer_link: Link | None
+    store_link: Link | None
+    disk: Path
+    log: Path
+    command: list[str]
+    environment: dict[str, str]
+    _process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        with open(self.log, "ab") as log:
+            environment = os.environ | self.environment
+            self._process = subprocess.Popen(self.command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def send(self, sent: signal.Signals) -> None:
+        if self._process:
+            self._process.send_signal(sent)
+
+    def kill(self) -> None:
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def has_exited(self) -> bool:
+        return self._process is not None and self._process.poll() is not None
+
+    def empty_disk(self) -> None:
+        shutil.rmtree(self.disk, ignore_errors=True)
+
+    def swap_disk(self) -> None:
+        """Puts back the disk that was taken out at the last swap. The first swap leaves a copy."""
+        old, spare = self.disk.with_suffix(".old"), self.disk.with_suffix(".spare")
+        self.disk.mkdir(parents=True, exist_ok=True)
+        if not old.exists():
+            shutil.copytree(self.disk, old)
+        self.disk.rename(spare)
+        old.rename(self.disk)
+        spare.rename(old)

@@ -1,0 +1,38 @@
+"""A whole trial on this machine: a cluster, the recording clients in a process of their own, and faults."""
+
+import asyncio
+import signal
+import sys
+from argparse import Namespace
+from pathlib import Path
+
+from ..load.driver import LOAD_BEGINS
+from ..record import Fault, add_fault, now
+from .cluster import Cluster
+from .nemesis import Nemesis
+
+
+async def trial(folder: Path, options: Namespace) -> None:
+    this = asyncio.current_task()
+    assert this
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
+    cluster = Cluster(options.program, folder / "cluster")
+    async with cluster.running(options.store, options.servers, options.workers):
+        arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
+        arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
+        clients = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "historycheck", "record", *arguments, stdout=asyncio.subprocess.PIPE
+        )
+        try:
+            assert clients.stdout
+            if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
+                await Nemesis(cluster, folder, options.seed, options.fault).work(now() + options.seconds, options.at_once)
+                for node in cluster.nodes:
+                    if node.has_exited():
+                        add_fault(folder, Fault("exited-unasked", now(), now(), [node.peer_url]))
+                clients.terminate()
+            if await clients.wait():
+                raise SystemExit("Cannot finish the record: the clients failed.")
+        finally:
+            if clients.returncode is None:
+                clients.kill()

@@ -1,0 +1,1 @@
+"""Judges a finished record against a model. It talks to no cluster."""

@@ -1,0 +1,39 @@
+"""Judges the errors. The clients send only valid requests, and no stored object is harmed."""
+
+from ..record import NO_REPLY, Call, Json
+from .commits import Commit
+from .verdict import Promise, Verdict
+
+# Beside `unavailable`. Whether one of these was right at the time is for the other judges.
+_POSSIBLE = {
+    "table": {"not_found"},
+    "create_table": {"exists"},
+    "commit": {"refused", "expired"},
+    "scan": {"expired"},
+    "lookup": {"expired", "not_ready", "not_found"},
+    "verify": {"expired", "not_found"},
+    "create_index": {"exists"},
+    "status": {"not_found"},
+    "abort": {"not_found"},
+    "limit": {"not_found"},
+    "drop": {"not_found"},
+}
+
+
+def judge_errors(definition: Json, calls: list[Call], commits: list[Commit], verdict: Verdict) -> None:
+    promise = Promise.HONEST_ERRORS
+    created = min(call.end for call in calls if call.kind == "create_table" and not call.unknown)
+    for call in calls:
+        if call.status != NO_REPLY:
+            possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
+            lost_table = call.kind == "table" and call.error == "not_found" and call.start > created
+            verdict.require(promise, possible and not lost_table, call, call.reply if not call.ok else "")
+
+    uploaded = {call.reply["part"]: call.start for call in calls if call.kind == "upload" and call.ok}
+    for commit in commits:
+        request = commit.first.request
+        born = min(uploaded[name] for name in request.get("parts", []) + request.get("files", []))
+        for call in commit.attempts:
+            if call.error in ("refused", "expired") and not commit.reuses_a_part:
+                age = call.end - born
+                verdict.require(promise, age >= definition["request_seconds"] - 1, call, f"after {age:.1f} s:", call.reply)

@@ -1,0 +1,63 @@
+"""What the record exercised, and its timings. These are reported and never judged, as they depend on the machine."""
+
+from collections import Counter, defaultdict
+from statistics import median
+
+from ..record import Call, Fault, Json
+from .builds import Build
+from .commits import Commit
+
+
+def figures(calls: list[Call], commits: list[Commit], builds: list[Build], faults: list[Fault]) -> Json:
+    acknowledged = [commit for commit in commits if commit.acknowledgement]
+    lookups = [call for call in calls if call.kind == "lookup" and call.ok]
+    scanned = [call.reply["stats"]["files_scanned"] for call in lookups if "stats" in call.reply]
+    ends = [(build, max(build.statuses, key=lambda call: call.start)) for build in builds if build.statuses]
+    return {
+        "seconds": round(max(call.end for call in calls) - min(call.start for call in calls)),
+        "calls": len(calls),
+        "faults": len(faults),
+        "faults_by_kind": Counter(fault.kind for fault in faults),
+        "takeovers": _takeovers(calls),
+        "commits": len(acknowledged),
+        "commits_after_unknown": sum(commit.first.unknown for commit in acknowledged),
+        "commits_in_doubt": sum(commit.in_doubt for commit in commits),
+        "scans": sum(call.kind == "scan" and call.ok for call in calls),
+        "lookups": len(lookups),
+        "lookups_before_the_plan": sum(
+            call.ok and call.kind == "lookup" and call.reply["instant"] < last.reply["plan_instant"]
+            for build, last in ends
+            for call in build.calls
+        ),
+        "share_of_lookups_with_no_scan": round(scanned.count(0) / max(1, len(scanned)), 3),
+        "errors": Counter(call.error or "no reply" for call in calls if not call.ok),
+        "builds": Counter(last.reply["state"] for _, last in ends),
+        "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
+        "commit_pause_seconds": _pauses(calls, acknowledged, faults),
+    }
+
+
+def _takeovers(calls: list[Call]) -> int:
+    sequencers = defaultdict(list)
+    for call in calls:
+        if call.kind == "table" and call.ok and call.reply["sequencer"]:
+            sequencers[call.table].append((call.reply["instant"], call.reply["sequencer"]))
+    return sum(a[1] != b[1] for seen in map(sorted, sequencers.values()) for a, b in zip(seen, seen[1:]))
+
+
+def _pauses(calls: list[Call], acknowledged: list[Commit], faults: list[Fault]) -> Json:
+    """From a lone fault on a table's sequencer to the first acknowledgement of a commit that was first sent after it."""
+    views = [call for call in calls if call.kind == "table" and call.ok]
+    acknowledgements = [(commit.first.start, call) for commit in acknowledged if (call := commit.acknowledgement)]
+    pauses = defaultdict(list)
+    for fault in faults:
+        sequencers = {call.table: call.reply["sequencer"] for call in views if call.end < fault.start}
+        for table in (table for table, sequencer in sequencers.items() if [sequencer] == fault.nodes):
+            ends = [call.end for sent, call in acknowledgements if call.table == table and sent > fault.start]
+            if ends and not any(other is not fault and other.start < min(ends) and other.end > fault.start for other in faults):
+                pauses["kill" if fault.kind.endswith("-disk") else fault.kind].append(min(ends) - fault.start)
+    return {kind: _spread(seconds) for kind, seconds in sorted(pauses.items())}
+
+
+def _spread(values: list[float]) -> Json:
+    return {"count": len(values), "median": round(median(values), 2), "max": round(max(values), 2)} if values else {}

@@ -1,0 +1,50 @@
+"""Puts a whole record before every judge, table by table."""
+
+from ..record import Call, Fault
+from .answers import judge_answers
+from .builds import Build, gather_builds, judge_build
+from .commits import Commit, gather_commits, judge_commits
+from .errors import judge_errors
+from .figures import figures
+from .instants import judge_freshness, judge_retention
+from .order import HighWater
+from .verdict import Promise, Verdict
+
+
+def judge(record: list[Call], faults: list[Fault]) -> Verdict:
+    verdict = Verdict()
+    for call in record:
+        verdict.require(Promise.HONEST_ERRORS, "malformed" not in call.reply, call, "ends with", call.reply.get("malformed"))
+        if call.kind == "gave_up":
+            verdict.require(Promise.RECOVERS, False, call.request["client"], "gave up at line", call.line)
+    for fault in faults:
+        if fault.kind == "exited-unasked":
+            verdict.require(Promise.RECOVERS, False, fault.nodes, "exited with no fault made")
+    record = [call for call in record if "malformed" not in call.reply]
+
+    all_commits: list[Commit] = []
+    all_builds: list[Build] = []
+    definitions = {call.table: call.request for call in record if call.kind == "create_table" and not call.unknown}
+    for table, definition in definitions.items():
+        calls = [call for call in record if call.table == table]
+        commits, builds = gather_commits(calls), gather_builds(calls)
+        seen = HighWater((call.reply["instant"], call) for call in calls if call.ok and "instant" in call.reply)
+        judge_commits(commits, seen, verdict)
+        judge_freshness(calls, seen, verdict)
+        judge_retention(definition, calls, commits, verdict)
+        judge_answers(definition, calls, commits, builds, verdict)
+        judge_errors(definition, calls, commits, verdict)
+        for build in builds:
+            judge_build(build, verdict)
+        _judge_recovery(table, calls, verdict)
+        all_commits += commits
+        all_builds += builds
+    verdict.figures = figures(record, all_commits, all_builds, faults)
+    return verdict
+
+
+def _judge_recovery(table: str, calls: list[Call], verdict: Verdict) -> None:
+    """The last scans are what shows that the last commits were durable."""
+    audited = {call.server for call in calls if call.note.get("final") and call.ok}
+    for server in sorted({call.server for call in calls if call.kind == "table"}):
+        verdict.require(Promise.RECOVERS, server in audited, server, "gave no last scan of", table)

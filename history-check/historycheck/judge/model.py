@@ -1,0 +1,49 @@
+"""What a table must hold, worked out from the brief's rules alone."""
+
+from collections.abc import Callable
+from typing import Any
+
+from ..record import Json, Row
+
+
+class Model:
+    """Parts are applied in commit order, and their rows in position order. The last write of a key wins."""
+
+    def __init__(self, definition: Json) -> None:
+        self._key: list[str] = definition["key"]
+        self._rows: dict[object, Row] = {}
+
+    def apply(self, part: Json) -> None:
+        positions = [part["columns"].index(name) for name in self._key]
+        for row in part["rows"]:
+            key = tuple(row[position] for position in positions) if positions else len(self._rows)
+            if part["kind"] == "deletes":
+                self._rows.pop(key, None)
+            else:
+                self._rows[key] = row
+
+    def select(self, matches: Callable[[Row], bool]) -> list[Row]:
+        return list(filter(matches, self._rows.values()))
+
+
+def matcher(request: Json, positions: list[int]) -> Callable[[Row], bool]:
+    """Python orders text by code point, which is the order of its UTF-8 bytes. A scan has no positions."""
+    if not positions:
+        return lambda row: True
+    if request.get("is_null"):
+        return lambda row: row[positions[0]] is None
+    test = _test(request)
+    if len(positions) == 1:
+        return lambda row: (value := row[positions[0]]) is not None and test(value)
+    return lambda row: None not in (values := [row[position] for position in positions]) and test(values)
+
+
+def _test(request: Json) -> Callable[[Any], bool]:
+    if "equals" in request or "in" in request:
+        wanted: list[Any] = request["in"] if "in" in request else [request["equals"]]
+        return wanted.__contains__
+    if "prefix" in request:
+        prefix = request["prefix"]
+        return lambda value: bool(value[: len(prefix)] == prefix)
+    low, high = request.get("from"), request.get("to")
+    return lambda value: (low is None or value >= low) and (high is None or value < high)

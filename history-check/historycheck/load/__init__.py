@@ -1,0 +1,1 @@
+"""Clients that use a cluster over HTTP and record every call. They judge nothing."""

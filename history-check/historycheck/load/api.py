@@ -1,0 +1,93 @@
+"""One recorded HTTP call. It never retries, because a hidden retry would hide an unknown outcome."""
+
+import http.client
+import json
+import threading
+from urllib.parse import urlencode, urlsplit
+
+from ..record import NO_REPLY, Call, Json, Recorder, now
+from .tables import COLUMNS
+
+JSON_LINES = "application/x-ndjson"
+
+_ROUTES = {
+    "create_table": ("POST", ""),
+    "table": ("GET", "/{table}"),
+    "upload": ("POST", "/{table}/parts"),
+    "commit": ("POST", "/{table}/commits"),
+    "scan": ("GET", "/{table}/rows"),
+    "compact": ("POST", "/{table}/compact"),
+    "clean": ("POST", "/{table}/clean"),
+    "create_index": ("POST", "/{table}/indexes"),
+    "status": ("GET", "/{table}/indexes/{index}"),
+    "drop": ("DELETE", "/{table}/indexes/{index}"),
+    "abort": ("POST", "/{table}/indexes/{index}/abort"),
+    "limit": ("POST", "/{table}/indexes/{index}/limit"),
+    "verify": ("POST", "/{table}/indexes/{index}/verify"),
+    "lookup": ("POST", "/{table}/indexes/{index}/lookup"),
+}
+
+
+class Api:
+    def __init__(self, recorder: Recorder, token: str | None) -> None:
+        self.recorder = recorder
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._thread = threading.local()
+
+    def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
+        method, route = _ROUTES[kind]
+        path = "/v1/tables" + route.format(table=table, index=note.get("index"))
+        headers = self._headers | {"Accept": note.get("accept", "application/json")}
+        body = None
+        if kind == "upload":
+            path += "?kind=" + request["kind"]
+            headers["Content-Type"] = JSON_LINES
+            body = "".join(json.dumps(dict(zip(request["columns"], row))) + "\n" for row in request["rows"]).encode()
+        elif method == "POST":
+            headers["Content-Type"] = "application/json"
+            body = json.dumps(request).encode()
+        elif request:
+            path += "?" + urlencode(request)
+
+        connection = self._connection(server, timeout)
+        start = now()
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException) as failure:
+            connection.close()
+            status, reply, end = NO_REPLY, {"failure": repr(failure)[:200]}, now()
+        else:
+            end = now()
+            status, reply = response.status, _decode(response, content)
+        return self.recorder.add(Call(kind, table, server, start, end, request, status, reply, note))
+
+    def _connection(self, server: str, timeout: float) -> http.client.HTTPConnection:
+        connections: dict[str, http.client.HTTPConnection] = vars(self._thread)
+        if server not in connections:
+            url = urlsplit(server)
+            connect = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
+            connections[server] = connect(url.netloc)
+        connection = connections[server]
+        connection.timeout = timeout
+        if connection.sock:
+            connection.sock.settimeout(timeout)
+        return connection
+
+
+def _decode(response: http.client.HTTPResponse, content: bytes) -> Json:
+    try:
+        if response.getheader("Content-Type", "").startswith(JSON_LINES):
+            reply: Json = {"rows": [json.loads(line) for line in content.splitlines()]}
+        else:
+            reply = json.loads(content)
+        if instant := response.getheader("Tidemark-Instant"):
+            reply["header_instant"] = int(instant)
+            reply.setdefault("instant", int(instant))
+        if isinstance(reply.get("rows"), list):
+            reply["rows"] = [[row[name] for name in COLUMNS] for row in reply["rows"]]
+            reply.pop("columns", None)
+        return reply
+    except (ValueError, KeyError):
+        return {"malformed": content[-300:].decode(errors="replace")}

@@ -1,0 +1,86 @@
+"""Runs the clients of all tables against the given servers, and leaves a record."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from ..record import NO_REPLY, Call, Recorder, now
+from .api import Api
+from .audit import audit
+from .lake import Lake
+from .operator import Builder, Janitor
+from .reader import Reader
+from .session import Client, GaveUp, Run, Session
+from .tables import tables
+from .writer import Writer
+
+LOAD_BEGINS = "The load begins."
+_PATIENCE_SECONDS = 180
+
+
+def record(folder: Path, servers: list[str], lake: str | None, seed: int, seconds: float, rate: float) -> None:
+    """SIGTERM ends the load early. The audit follows in either case."""
+    recorder = Recorder(folder)
+    api = Api(recorder, os.environ.get("TIDEMARK_TOKEN"))
+    run = Run(api, servers, Lake(lake) if lake else None, seed, rate, deadline=now() + _PATIENCE_SECONDS)
+    sessions = [Session(run, table) for table in tables(f"history_{seed}")]
+    signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
+
+    def end_load() -> None:
+        run.stopping.wait(seconds)
+        run.deadline = now() + _PATIENCE_SECONDS
+        run.stopping.set()
+
+    try:
+        _together(run, (partial(_create, session) for session in sessions))
+        run.deadline = float("inf")
+        print(LOAD_BEGINS, flush=True)
+        builders = [Builder(session) for session in sessions]
+        _together(run, [end_load, *(work for builder in builders for work in _clients(builder))])
+        _together(run, (partial(audit, builder) for builder in builders))
+    except GaveUp as who:
+        recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
+    finally:
+        for thread in threading.enumerate():
+            if thread is not threading.current_thread():
+                thread.join()
+        recorder.close()
+
+
+def _create(session: Session) -> None:
+    client = Client(session, "owner")
+    if client.call("table", {}).ok:
+        raise SystemExit(f"Cannot record: table {session.table.name} exists. Give another --seed.")
+    created = client.insist("create_table", session.table.definition())
+    if not created.ok and created.error != "exists":
+        raise SystemExit(f"Cannot create table {session.table.name}: {created.reply}")
+    Writer(session, "first", session.run.servers[0]).preload()
+
+
+def _clients(builder: Builder) -> Iterable[Callable[[], None]]:
+    session = builder.session
+    yield builder.work
+    yield Janitor(session, "janitor").work
+    for number, server in enumerate(session.run.servers):
+        yield Writer(session, f"w{number}", server).work
+        for twin in "ab":
+            yield Reader(session, f"r{number}{twin}", server).work
+
+
+def _together(run: Run, works: Iterable[Callable[[], None]]) -> None:
+    """Runs each on a thread of its own. One that fails ends the load."""
+
+    def guarded(work: Callable[[], None]) -> None:
+        try:
+            work()
+        except BaseException:
+            run.stopping.set()
+            raise
+
+    with ThreadPoolExecutor(max_workers=1000) as threads:
+        for outcome in [threads.submit(guarded, work) for work in works]:
+            outcome.result()

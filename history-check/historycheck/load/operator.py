@@ -1,0 +1,77 @@
+"""The operator's calls: builds that are throttled, aborted and dropped, and compaction and cleanup on demand."""
+
+import itertools
+import time
+
+from ..record import Call, Json
+from .session import Client, Index, Session
+from .tables import INDEXES
+
+_KEPT_INDEXES = 3
+
+
+class Builder(Client):
+    def __init__(self, session: Session) -> None:
+        super().__init__(session, "builder")
+        self._builds = itertools.count()
+        self._free_names: list[str] = []
+        self._doubtful_names: set[str] = set()
+
+    def work(self) -> None:
+        while self.rest(1):
+            if len(self.session.indexes) > _KEPT_INDEXES:
+                self.drop(self.session.indexes[0])
+            throttled = self.session.indexes and self.random.random() < 0.6
+            index = self.create(self.random.choice([300, 1000]) if throttled else None)
+            if self._follow(index) == "ready":
+                self.call("verify", {}, index.note())
+            elif self.rest(1):
+                self.call("status", {}, index.note())
+                self.drop(index)
+
+    def create(self, max_rows_per_second: int | None) -> Index:
+        taken = [index.columns for index in self.session.indexes]
+        columns, layout = self.random.choice([choice for choice in INDEXES if choice[0] not in taken] or INDEXES)
+        build = next(self._builds)
+        index = Index(self._free_names.pop() if self._free_names else f"index_{build}", build, columns, layout)
+        request = {"name": index.name, "columns": columns, "layout": layout, "max_rows_per_second": max_rows_per_second}
+        self._change("create_index", request, index)
+        self.session.indexes.append(index)
+        return index
+
+    def drop(self, index: Index) -> None:
+        """The name is used again for other columns, unless a request for it may still be on its way."""
+        self.session.indexes.remove(index)
+        self._change("drop", {}, index)
+        if index.name not in self._doubtful_names:
+            self._free_names.append(index.name)
+
+    def _follow(self, index: Index) -> str | None:
+        """Returns the state in which the build ended, or None if it is left unfinished."""
+        action = self.random.choice(["abort", "drop", "wait", "wait", "wait", "wait"]) if index.build else "wait"
+        action_poll = self.random.randrange(15)
+        for poll in itertools.count():
+            if not self.rest(0.2):
+                break
+            status = self.call("status", {}, index.note())
+            if status.error == "not_found" or status.reply.get("state") in ("ready", "failed"):
+                return status.reply.get("state")
+            if poll == action_poll and action == "drop":
+                break
+            if poll == action_poll and action == "abort":
+                self._change("abort", {}, index)
+            if poll == 40:
+                self._change("limit", {"max_rows_per_second": None}, index)
+        return None
+
+    def _change(self, kind: str, request: Json, index: Index) -> Call:
+        while (call := self.call(kind, request, index.note())).unknown:
+            self._doubtful_names.add(index.name)
+            time.sleep(0.1)
+        return call
+
+
+class Janitor(Client):
+    def work(self) -> None:
+        while self.rest(3):
+            self.call(self.random.choice(["compact", "clean"]), {"purge": self.random.random() < 0.3})

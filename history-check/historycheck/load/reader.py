@@ -1,0 +1,57 @@
+"""Scans and lookups through one server, at the latest instant and at old ones."""
+
+import itertools
+
+from ..record import Json
+from .api import JSON_LINES
+from .session import Client, Session
+
+
+class Reader(Client):
+    def __init__(self, session: Session, name: str, server: str) -> None:
+        super().__init__(session, name)
+        self._server = server
+        self._chains = itertools.count()
+
+    def work(self) -> None:
+        while self.rest(0.15 / self.run.rate):
+            indexes = list(self.session.indexes)
+            draw = self.random.random()
+            if draw < 0.2 or not indexes:
+                self.call("table", {}, server=self._server)
+            elif draw < 0.28:
+                self._read("scan", self._instant(), {})
+            else:
+                index = self.random.choice(indexes)
+                condition = self.table.condition(index.columns, index.layout, self.random)
+                self._read("lookup", condition | self._instant(), index.note())
+
+    def _instant(self) -> Json:
+        oldest, latest = self.session.oldest_instant, self.session.latest_instant
+        draw = self.random.random()
+        if draw < 0.5:
+            return {}
+        if draw < 0.6:
+            return {"at": latest}
+        if draw < 0.7:
+            return {"at": max(1, min(latest, oldest + self.random.randint(-5, 5)))}
+        return {"at": self.random.randint(min(oldest, latest), latest)}
+
+    def _read(self, kind: str, request: Json, note: Json) -> None:
+        draw = self.random.random()
+        if draw < 0.1:
+            self._pages(kind, request | {"limit": 1000 if kind == "scan" else self.random.choice([20, 300])}, note)
+        elif draw < 0.2 and kind == "lookup":
+            self.call(kind, request | {"count": True}, note, self._server)
+        else:
+            # JSON Lines has no closing bracket, so only the connection can show that such a reply broke off.
+            self.call(kind, request, note | {"accept": JSON_LINES} if draw > 0.85 else note, self._server)
+
+    def _pages(self, kind: str, request: Json, note: Json) -> None:
+        """Later pages come from any server."""
+        note = note | {"chain": f"{self.name}-{next(self._chains)}"}
+        page = self.call(kind, request, note, self._server)
+        for _ in range(12):
+            if not page.reply.get("next"):
+                return
+            page = self.call(kind, request | {"after": page.reply["next"]}, note)

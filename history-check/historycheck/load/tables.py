@@ -1,0 +1,87 @@
+"""The tables, their rows, and the questions asked of them."""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+
+from ..record import Json, Row
+
+# No two rows have the same stamp, so a row that is lost, doubled or stale cannot pass for another.
+TYPES = {"id": "string", "seq": "long", "postcode": "string", "depot": "long", "stamp": "string"}
+COLUMNS = list(TYPES)
+
+INDEXES = [
+    (["postcode"], "sorted"),
+    (["postcode"], "hash"),
+    (["depot"], "sorted"),
+    (["id"], "hash"),
+    (["id"], "sorted"),
+    (["id", "seq"], "hash"),
+    (["depot", "seq"], "sorted"),
+]
+
+_AREAS = ["E", "EC", "N", "SW", "Å"]
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    key: list[str]
+    ids: int
+    retain_seconds: int
+    request_seconds: int
+    most_rows_per_part: int
+
+    @property
+    def forgets_requests(self) -> bool:
+        return self.request_seconds < 3600
+
+    def definition(self) -> Json:
+        return {
+            "name": self.name,
+            "columns": [{"name": name, "type": kind} for name, kind in TYPES.items()],
+            "key": self.key,
+            "retain_seconds": self.retain_seconds,
+            "request_seconds": self.request_seconds,
+        }
+
+    def value(self, column: str, random: Random) -> Any:
+        """Skewed, so that some keys are overwritten all the time and some postcodes have many rows."""
+        match column:
+            case "id":
+                return f"S{int(self.ids * random.random() ** 3)}"
+            case "seq":
+                return random.randrange(4)
+            case "postcode":
+                return f"{random.choice(_AREAS)}{int(40 * random.random() ** 2)}"
+            case _:
+                return random.randrange(-30, 30)
+
+    def row(self, stamp: str, random: Random) -> Row:
+        identity, seq, postcode, depot = (self.value(column, random) for column in COLUMNS[:-1])
+        return identity, seq, None if random.random() < 0.02 else postcode, depot, stamp
+
+    def condition(self, columns: list[str], layout: str, random: Random) -> Json:
+        def probe() -> Any:
+            values = [self.value(column, random) for column in columns]
+            return values if len(values) > 1 else values[0]
+
+        value = probe()
+        choices: list[Json] = [{"equals": value}, {"in": [probe() for _ in range(random.choice([2, 10, 40]))]}]
+        if layout == "sorted":
+            low, high = sorted([value, probe()])
+            choices.append(random.choice([{"from": low, "to": high}] * 4 + [{"from": high}, {"to": low}]))
+            if not isinstance(value, int):
+                choices.append({"prefix": value[:-1]})
+            if columns == ["postcode"]:
+                choices.append({"is_null": True})
+        return random.choice(choices)
+
+
+def tables(prefix: str) -> list[Table]:
+    """Only the table with no key forgets requests: there the place of a commit that stays unknown changes no other row."""
+    return [
+        Table(f"{prefix}_shipments", ["id"], 3000, retain_seconds=8, request_seconds=86400, most_rows_per_part=30),
+        Table(f"{prefix}_events", ["id", "seq"], 600, retain_seconds=90, request_seconds=86400, most_rows_per_part=10),
+        Table(f"{prefix}_scans", [], 1000, retain_seconds=5, request_seconds=12, most_rows_per_part=2),
+    ]

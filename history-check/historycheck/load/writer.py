@@ -1,0 +1,122 @@
+"""Commits: upserts, deletes, several parts, registered files, parts held back, and every kind of repeat."""
+
+import itertools
+import threading
+import time
+from dataclasses import dataclass
+
+from ..record import Call, Json, Row, now
+from . import parquet
+from .session import Client, Session
+from .tables import COLUMNS
+
+
+@dataclass
+class Batch:
+    contents: list[Json]
+    request: Json
+    due: float = 0
+
+
+class Writer(Client):
+    """It tries its own server first, so that a frozen server stalls only some of the writers."""
+
+    def __init__(self, session: Session, name: str, home: str) -> None:
+        super().__init__(session, name)
+        self._home = home
+        self._numbers = itertools.count()
+        self._held: list[Batch] = []
+        self._committed: list[Batch] = []
+
+    def preload(self) -> None:
+        """Gives the first builds many files to index. With a lake, these are the table's first import."""
+        rows = [(f"S{number}", *self._row()[1:]) for number in range(self.table.ids)]
+        groups = [rows[start : start + 150] for start in range(0, len(rows), 150)]
+        files = [self._file(group) for group in groups]
+        if all(files):
+            self.insist("commit", {"request_id": self._unique(), "files": files})
+        else:
+            parts = [self._upload({"kind": "rows", "columns": COLUMNS, "rows": group}) for group in groups]
+            self.insist("commit", {"request_id": self._unique(), "parts": parts})
+
+    def work(self) -> None:
+        while self.rest(0.2 / self.run.rate):
+            draw = self.random.random()
+            if self._held and self._held[0].due < now():
+                self._commit(self._held.pop(0))
+            elif draw < 0.1 and self._committed:
+                self._repeat(self.random.choice(self._committed[-self.random.choice([3, 100, 10000]) :]))
+            elif draw < 0.2:
+                batch = self._prepare()
+                batch.due = now() + self.random.uniform(1, 25)
+                self._held = sorted([*self._held, batch], key=lambda held: held.due)
+            else:
+                self._commit(self._prepare())
+        for batch in self._held:
+            self._commit(batch)
+
+    def _prepare(self) -> Batch:
+        request: Json = {"request_id": self._unique()}
+        if self.random.random() < 0.15 and (file := self._file(self._rows())):
+            return Batch([], request | {"files": [file], "upsert": True})
+        contents = [self._content() for _ in range(self.random.choice([1, 1, 1, 2, 3]))]
+        return Batch(contents, request | {"parts": [self._upload(content) for content in contents]})
+
+    def _commit(self, batch: Batch) -> None:
+        request = batch.request
+        if self.random.random() < 0.05:
+            self._race(request)
+        call = self.call("commit", request, server=self._home)
+        while call.unknown:
+            time.sleep(0.1)
+            if batch.contents and not self.table.forgets_requests and self.random.random() < 0.2:
+                request = request | {"parts": [self._upload(content) for content in batch.contents]}
+            call = self.call("commit", request)
+        # After a second upload nobody knows which of the two was committed.
+        if call.ok and request is batch.request:
+            self._committed.append(batch)
+
+    def _race(self, request: Json) -> None:
+        """Sends the same commit through some server at the same moment."""
+        arguments = ("commit", self.table.name, self.random.choice(self.run.servers), request, {}, 2)
+        threading.Thread(target=self.run.api.call, args=arguments).start()
+
+    def _repeat(self, batch: Batch) -> None:
+        """None of these may change the table."""
+        draw = self.random.random()
+        if draw < 0.3:
+            self.call("commit", batch.request | {"request_id": self._unique()})
+        elif draw < 0.6 and not self.table.forgets_requests:
+            self.call("commit", {"request_id": batch.request["request_id"], "parts": [self._upload(self._content())]})
+        else:
+            self.call("commit", batch.request)
+
+    def _content(self) -> Json:
+        if self.table.key and self.random.random() < 0.2:
+            keys = [row[: len(self.table.key)] for row in self._rows()]
+            return {"kind": "deletes", "columns": self.table.key, "rows": keys}
+        return {"kind": "rows", "columns": COLUMNS, "rows": self._rows()}
+
+    def _upload(self, content: Json) -> str:
+        call = self.call("upload", content, server=self._home)
+        while not call.ok:
+            time.sleep(0.1)
+            call = self.call("upload", content)
+        return str(call.reply["part"])
+
+    def _file(self, rows: list[Row]) -> str | None:
+        start = now()
+        uri = self.run.lake and self.run.lake.put(f"{self.table.name}-{self._unique()}.parquet", parquet.encode(rows))
+        if uri:
+            content = {"kind": "rows", "columns": COLUMNS, "rows": rows}
+            self.run.api.recorder.add(Call("upload", self.table.name, "lake", start, now(), content, 200, {"part": uri}))
+        return uri
+
+    def _rows(self) -> list[Row]:
+        return [self._row() for _ in range(self.random.randint(1, self.table.most_rows_per_part))]
+
+    def _row(self) -> Row:
+        return self.table.row(self._unique(), self.random)
+
+    def _unique(self) -> str:
+        return f"{self.name}-{next(self._numbers)}"
