@@ -25,6 +25,8 @@ public record Commit(
         boolean upsert,
         @Nullable CatalogFiles catalog) implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
+    /** A bulk import is slow whatever a build does. */
+    private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
 
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
@@ -43,6 +45,7 @@ public record Commit(
     @Override
     public long run(Leadership leader) {
         Term term = leader.term();
+        long startNanos = term.scheduler().nanoTime();
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
         OptionalLong first = term.state().ledger().judge(idAlone);
         if (first.isPresent()) {
@@ -64,7 +67,11 @@ public record Commit(
             // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
             return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
         }
-        return term.record(committed).instant();
+        long instant = term.record(committed).instant();
+        if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
+            term.board().commitTook(term.scheduler().since(startNanos));
+        }
+        return instant;
     }
 
     @Override

@@ -35,10 +35,13 @@ public final class TaskBoard {
     private final Map<Lane, Deque<Ticket>> queues = new TreeMap<>();
     private final int[] running = new int[Lane.values().length];
     private final Map<String, Seat> seats = new LinkedHashMap<>();
+    private final BuildGovernor governor;
+    private int slots;
     private long nextLeaseId;
 
     public TaskBoard(Scheduler scheduler) {
         this.scheduler = scheduler;
+        this.governor = new BuildGovernor(scheduler.nanoTime());
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
     }
@@ -63,6 +66,7 @@ public final class TaskBoard {
                 return new Message.Assignments(List.of());
             }
             seat.sequence = poll.sequence();
+            slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
@@ -101,7 +105,11 @@ public final class TaskBoard {
                 dispatch();
                 return;
             }
-            ticket.group.finished(scheduler.nanoTime() - lease.startNanos());
+            long length = scheduler.nanoTime() - lease.startNanos();
+            ticket.group.finished(length);
+            if (ticket.group.lane == Lane.BUILD) {
+                governor.buildTaskEnded(length, scheduler.nanoTime(), slots);
+            }
             release(seat, report.task());
             dispatch();
         }
@@ -127,6 +135,8 @@ public final class TaskBoard {
             }
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
+        slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
+        governor.review(now);
         dispatch();
     }
 
@@ -135,7 +145,17 @@ public final class TaskBoard {
     }
 
     public synchronized int slots() {
-        return seats.values().stream().mapToInt(seat -> seat.slots).sum();
+        return slots;
+    }
+
+    /** Builds yield when this is longer than usual. */
+    public synchronized void commitTook(Duration time) {
+        governor.commitTook(time.toNanos(), scheduler.nanoTime(), running(Lane.BUILD), slots);
+    }
+
+    /** The share of the slots that builds may use at present. */
+    public synchronized double buildShare() {
+        return governor.share();
     }
 
     public synchronized int queued(Lane lane) {
@@ -193,7 +213,9 @@ public final class TaskBoard {
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
-            if (queue(lane).isEmpty() || !seat.hasRoom(lane)) {
+            boolean yielding =
+                    lane == Lane.BUILD && running(lane) >= governor.allowedTasks(scheduler.nanoTime(), slots);
+            if (queue(lane).isEmpty() || yielding || !seat.hasRoom(lane)) {
                 continue;
             }
             for (Iterator<Ticket> waiting = queue(lane).iterator(); waiting.hasNext(); ) {

@@ -45,6 +45,7 @@ final class EngineMetrics {
 
         TaskBoard board = server.board();
         Gauge.builder("tidemark.workers", () -> board.workers().size()).register(registry);
+        Gauge.builder("tidemark.build.share", board::buildShare).register(registry);
         for (Lane lane : Lane.values()) {
             Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
             Gauge.builder("tidemark.tasks.queued", () -> board.queued(lane))
