@@ -23,11 +23,16 @@ final class PendingFile implements AutoCloseable {
     private static final String PREFIX = ".pending-";
     private static final Duration ABANDONED_AFTER = Duration.ofHours(6);
 
+    /** A commit's sync waits for all that the disk was given before it, so large objects go there in steps. */
+    private static final int SYNC_STEP_BYTES = 1 << 20;
+
     private final DurableFolders folders;
     private final Path target;
     private final Path folder;
     private final Path hidden;
     private final FileChannel channel;
+    private long writtenBytes;
+    private long syncedBytes;
     private boolean awaitsFolderSync;
 
     PendingFile(DurableFolders folders, Path target) throws IOException {
@@ -60,7 +65,12 @@ final class PendingFile implements AutoCloseable {
         for (int done = 0; done < length; ) {
             done += channel.write(
                     ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, FolderStore.TRANSFER_BYTES)));
+            if (writtenBytes + done - syncedBytes >= SYNC_STEP_BYTES) {
+                channel.force(false);
+                syncedBytes = writtenBytes + done;
+            }
         }
+        writtenBytes += length;
     }
 
     /** Returns whether the name was free. Either way the object under it is durable afterwards. */
