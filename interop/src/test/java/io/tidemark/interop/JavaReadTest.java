@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Read;
+import io.tidemark.format.part.PartToken;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,18 +84,24 @@ class JavaReadTest {
                     id, id % 9 == 0 ? null : pick(random), id % 7 == 0 ? null : (Long) random.nextLong(-2, 3)
                 })
                 .toList();
-        own.commit(
-                        "load",
-                        rows.stream()
-                                .map(row -> own.writer().prepare(List.<Object[]>of(row)))
-                                .toList())
-                .instantOrThrow();
+        List<String> parts = rows.stream()
+                .map(row -> own.writer().prepare(List.<Object[]>of(row)))
+                .toList();
+        own.commit("load", parts).instantOrThrow();
         own.createIndex(IndexDefinition.of("both", "text", "number")).awaitReady();
         own.createIndex(IndexDefinition.of("number", "number")).awaitReady();
         Table table = planned.loadTable(name("filters"));
         List<String> paths = paths(table.newScan());
         Map<String, Object[]> rowOf = new HashMap<>();
-        rows.forEach(row -> rowOf.put(paths.get((int) row[0]), row));
+        for (Object[] row : rows) {
+            String name = PartToken.parse(parts.get((int) row[0])).name().toString();
+            rowOf.put(
+                    paths.stream()
+                            .filter(path -> path.contains(name))
+                            .findFirst()
+                            .orElseThrow(),
+                    row);
+        }
 
         for (int i = 0; i < 400; i++) {
             Filter filter = switch (i % 5) {
