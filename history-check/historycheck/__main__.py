@@ -10,7 +10,8 @@ import tempfile
 from pathlib import Path
 
 from .faults.cluster import NODE_OPTIONS
-from .faults.nemesis import ALL_FAULTS
+from .faults.kinds import KINDS
+from .faults.network import unshare
 from .faults.trial import trial
 from .judge.history import judge
 from .load.driver import record
@@ -30,8 +31,12 @@ def main() -> int:
         case "judge":
             return _judge(options.dir)
         case "run":
+            if options.separate:
+                unshare()
             folder = (options.dir or Path(tempfile.mkdtemp(prefix="tidemark-history-"))).absolute()
-            print(f"Seed {options.seed}, {options.store} store, {options.seconds:g} s of faults, in {folder}", flush=True)
+            print(
+                f"Seed {options.seed}, {options.store} store, {options.seconds:g} s of faults, in {folder}", flush=True
+            )
             asyncio.run(trial(folder, options))
             if _judge(folder):
                 return 1
@@ -51,26 +56,41 @@ def _parser() -> argparse.ArgumentParser:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=60, help="how long the load lasts (default: 60)")
     load.add_argument("--rate", type=float, default=1, help="multiplies the clients' pace (default: 1)")
-    load.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables")
+    load.add_argument(
+        "--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables"
+    )
 
-    parser = argparse.ArgumentParser(prog="check-history", description="Checks Tidemark's promises from outside, under faults.")
+    parser = argparse.ArgumentParser(
+        prog="check-history", description="Checks Tidemark's promises from outside, under faults."
+    )
     commands = parser.add_subparsers(dest="command", required=True)
 
-    run = commands.add_parser("run", parents=[load], help="start a cluster here, record it under faults, and judge the record")
-    run.add_argument("--dir", type=Path, help="keeps the record and the logs (default: a temporary folder, kept on failure)")
+    run = commands.add_parser(
+        "run", parents=[load], help="start a cluster here, record it under faults, and judge the record"
+    )
+    run.add_argument(
+        "--dir", type=Path, help="keeps the record and the logs (default: a temporary folder, kept on failure)"
+    )
     run.add_argument("--store", choices=["s3", "folder"], default="s3", help="s3 is MinIO behind proxies (default: s3)")
+    run.add_argument("--separate", action="store_true", help="give each node its own network and disk; needs root")
     run.add_argument("--servers", type=int, default=3, help="(default: 3)")
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
-    run.add_argument("--fault", action="append", choices=ALL_FAULTS, help="make only these kinds (default: all)")
+    run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")
     run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
-    run.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "bin/tidemark", help="the tidemark command")
+    run.add_argument(
+        "--program", type=Path, default=Path(__file__).parents[2] / "bin/tidemark", help="the tidemark command"
+    )
 
     remote = commands.add_parser("record", parents=[load], help="record a running cluster; SIGTERM ends the load early")
     remote.add_argument("--dir", type=Path, required=True, help="receives the record")
-    remote.add_argument("--url", action="append", required=True, help="a server; give each. The token is $TIDEMARK_TOKEN")
+    remote.add_argument(
+        "--url", action="append", required=True, help="a server; give each. The token is $TIDEMARK_TOKEN"
+    )
     remote.add_argument("--lake", help="a folder or s3://bucket/prefix that the servers --allow, for registered files")
 
-    commands.add_parser("judge", help="judge a record").add_argument("--dir", type=Path, required=True, help="holds the record")
+    commands.add_parser("judge", help="judge a record").add_argument(
+        "--dir", type=Path, required=True, help="holds the record"
+    )
     commands.add_parser("node-options", help="print the options that make nodes do their rare work often")
     return parser
 

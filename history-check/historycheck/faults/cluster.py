@@ -1,20 +1,22 @@
-"""Starts MinIO, the proxies and the nodes on loopback, and stops them."""
+"""Starts MinIO, the proxies and the nodes, and stops them."""
 
 import asyncio
 import contextlib
+import http.client
 import json
 import os
 import random
 import secrets
 import socket
-import subprocess
 import urllib.request
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
-from ..load.lake import s3_put
 from ..record import Json
+from .disk import Disk
 from .link import Link
+from .minio import BUCKET, minio
+from .network import STORE, Network
 from .node import Node
 
 # These make small tables go through what large ones do: many tasks, segments, merges, checkpoints and trimmed logs.
@@ -30,20 +32,26 @@ NODE_OPTIONS = [
     "--set=settle_rows_per_key=4",
     "--set=file_rows=500",
 ]
+_LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
 
 
 class Cluster:
-    def __init__(self, program: Path, folder: Path) -> None:
+    """If `separate`, each node has a network namespace and a disk of its own. Otherwise all are on loopback."""
+
+    def __init__(self, program: Path, folder: Path, separate: bool) -> None:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = folder / "lake"
+        self.network = Network() if separate else None
+        self.store_disk: Disk | None = None
         self._program = program
         self._folder = folder
         self._ports = _free_ports()
         self._cleanup = contextlib.ExitStack()
         self._minio_port: int | None = None
-        self._secret = secrets.token_hex(16)
+        self._environment = {"TIDEMARK_JAVA_OPTS": _JAVA_OPTIONS, "AWS_EC2_METADATA_DISABLED": "true"}
+        os.environ["TIDEMARK_TOKEN"] = secrets.token_hex(16)
 
     @property
     def nodes(self) -> list[Node]:
@@ -54,7 +62,10 @@ class Cluster:
         self.lake.mkdir(parents=True)
         with self._cleanup:
             if store == "s3":
-                await self._start_minio()
+                self._minio_port = next(self._ports)
+                self._environment |= self._cleanup.enter_context(minio(self._folder, self._minio_port))
+            elif self.network:
+                self.store_disk = Disk(self._folder / "store")
             self.servers = [await self._start_node("server", number) for number in range(servers)]
             self.workers = [await self._start_node("worker", number) for number in range(workers)]
             for node in self.nodes:
@@ -71,56 +82,43 @@ class Cluster:
             await asyncio.sleep(0.2)
         raise TimeoutError(f"Cannot start {node.name}. See {node.log}.")
 
-    async def _start_minio(self) -> None:
-        self._minio_port = next(self._ports)
-        address = f"127.0.0.1:{self._minio_port}"
-        environment = {"MINIO_ROOT_USER": "history", "MINIO_ROOT_PASSWORD": self._secret}
-        environment |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
-        command = ["minio", "server", "--quiet", "--address", address, str(self._folder / "store")]
-        log = self._cleanup.enter_context(open(self._folder / "minio.log", "wb"))
-        minio = self._cleanup.enter_context(subprocess.Popen(command, env=os.environ | environment, stdout=log, stderr=log))
-        self._cleanup.callback(minio.kill)
-        for _ in range(300):
-            if s3_put(f"http://{address}/history", f"history:{self._secret}", b""):
-                return
-            await asyncio.sleep(0.2)
-        raise TimeoutError(f"Cannot start MinIO. See {log.name}.")
-
     async def _start_node(self, role: str, number: int) -> Node:
         name, port = f"{role}-{number + 1}", next(self._ports)
-        disk = self._folder / "disks" / name
-        command = [str(self._program), "node", f"--role={role}", f"--name={name}", f"--listen=127.0.0.1:{port}"]
-        command += [f"--dir={disk}", f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
-        environment = {"TIDEMARK_JAVA_OPTS": _JAVA_OPTIONS, "AWS_EC2_METADATA_DISABLED": "true"}
-        peer_link, peer_url, store_link = None, name, None
-        if role == "server":
-            peer_link, peer_url = await self._link(port)
-            command.append(f"--url={peer_url}")
+        host = self.network.add_host() if self.network else _LOOPBACK
+        url, disk, log = f"http://{host}:{port}", self._folder / name, self._folder / f"{name}.log"
+        node = Node(name, host, url, url, disk / "node", log, [], dict(self._environment))
+        if self.network:
+            node.disk = Disk(disk)
+            # "ip netns exec" would copy the mounts, and the copies would keep other nodes' disks busy.
+            node.command += ["nsenter", f"--net=/run/netns/{host}"]
+        elif role == "server":
+            node.peer_link, node.peer_url = await self._link(_LOOPBACK, port)
         if self._minio_port:
-            store_link, endpoint = await self._link(self._minio_port)
-            environment |= {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
-            environment |= {"AWS_ACCESS_KEY_ID": "history", "AWS_SECRET_ACCESS_KEY": self._secret}
-        command.append(f"--store={'s3://history/tidemark' if store_link else self._folder / 'store'}")
-        log = self._folder / f"{name}.log"
-        node = Node(name, f"http://127.0.0.1:{port}", peer_url, peer_link, store_link, disk, log, command, environment)
+            node.store_link, endpoint = await self._link(STORE if self.network else _LOOPBACK, self._minio_port)
+            node.environment |= {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
+        store = f"s3://{BUCKET}/tidemark" if self._minio_port else self._folder / "store" / "tidemark"
+        node.command += [str(self._program), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
+        node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
+        node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
         node.start()
         self._cleanup.callback(node.kill)
         return node
 
-    async def _link(self, target_port: int) -> tuple[Link, str]:
+    async def _link(self, address: str, target_port: int) -> tuple[Link, str]:
         link, port = Link(target_port), next(self._ports)
-        self._cleanup.callback((await link.listen(port)).close)
-        return link, f"http://127.0.0.1:{port}"
+        self._cleanup.callback((await link.listen(address, port)).close)
+        return link, f"http://{address}:{port}"
 
 
 async def get(url: str) -> Json:
     """An unrecorded look at the cluster. It is empty if there is no good answer within a second."""
 
     def fetch() -> Json:
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {os.environ['TIDEMARK_TOKEN']}"})
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1) as response:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=1) as response:
                 return dict(json.load(response))
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return {}
 
     return await asyncio.to_thread(fetch)
@@ -131,7 +129,7 @@ def _free_ports() -> Iterator[int]:
     for port in range(random.randrange(10000, 19000), 20000):
         with socket.socket() as probe:
             try:
-                probe.bind(("127.0.0.1", port))
+                probe.bind((_LOOPBACK, port))
             except OSError:
                 continue
         yield port

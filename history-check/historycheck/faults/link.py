@@ -19,8 +19,8 @@ class Link:
         self.mode = Mode.OPEN
         self._target_port = target_port
 
-    async def listen(self, port: int) -> asyncio.Server:
-        return await asyncio.start_server(self._connect, "127.0.0.1", port, backlog=1024)
+    async def listen(self, address: str, port: int) -> asyncio.Server:
+        return await asyncio.start_server(self._connect, address, port, backlog=1024)
 
     async def _connect(self, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter) -> None:
         with contextlib.closing(to_caller), contextlib.suppress(OSError, asyncio.CancelledError):

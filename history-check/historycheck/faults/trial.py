@@ -16,7 +16,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     this = asyncio.current_task()
     assert this
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
-    cluster = Cluster(options.program, folder / "cluster")
+    cluster = Cluster(options.program, folder / "cluster", options.separate)
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
@@ -26,7 +26,9 @@ async def trial(folder: Path, options: Namespace) -> None:
         try:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
-                await Nemesis(cluster, folder, options.seed, options.fault).work(now() + options.seconds, options.at_once)
+                await Nemesis(cluster, folder, options.seed, options.fault).work(
+                    now() + options.seconds, options.at_once
+                )
                 for node in cluster.nodes:
                     if node.has_exited():
                         add_fault(folder, Fault("exited-unasked", now(), now(), [node.peer_url]))

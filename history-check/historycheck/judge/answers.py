@@ -24,7 +24,9 @@ class Answer:
         return int(self.pages[0].reply["instant"])
 
 
-def judge_answers(definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict) -> None:
+def judge_answers(
+    definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
+) -> None:
     names = [column["name"] for column in definition["columns"]]
     answers = list(_answers([call for call in calls if call.kind == "scan"], []))
     for build in builds:

@@ -39,7 +39,9 @@ def gather_builds(calls: list[Call]) -> list[Build]:
     for _, own in sorted(by_build.items(), reverse=True):
         creation = min(own, key=lambda call: call.start)
         name = creation.request["name"]
-        builds.append(Build(creation.request["columns"], [call for call in own if call.end < name_reused.get(name, inf)]))
+        builds.append(
+            Build(creation.request["columns"], [call for call in own if call.end < name_reused.get(name, inf)])
+        )
         name_reused[name] = creation.start
     return builds
 
@@ -59,7 +61,9 @@ def judge_build(build: Build, verdict: Verdict) -> None:
 def _judge_states(build: Build, verdict: Verdict) -> None:
     statuses = build.statuses
     aborted = build.first_sent("abort")
-    ended = min((call for call in statuses if call.reply["state"] != "building"), key=lambda call: call.end, default=None)
+    ended = min(
+        (call for call in statuses if call.reply["state"] != "building"), key=lambda call: call.end, default=None
+    )
     progress = HighWater((call.reply["rows_done"], call) for call in statuses)
     final = Promise.STATES_ARE_FINAL
     for call in statuses:
@@ -70,12 +74,16 @@ def _judge_states(build: Build, verdict: Verdict) -> None:
             same = all(call.reply[field] == ended.reply[field] for field in ("state", "ready_instant"))
             verdict.require(final, same, call, "says", state, "but", ended, "said", ended.reply["state"])
         if state == "failed":
-            verdict.require(final, aborted < call.end and bool(call.reply["reason"]), call, "failed:", call.reply["reason"])
+            verdict.require(
+                final, aborted < call.end and bool(call.reply["reason"]), call, "failed:", call.reply["reason"]
+            )
         else:
             verdict.require(final, call.kind != "abort" or state == "ready", call, "left the index building")
             done, witness = progress.before(call.start)
             rows = call.reply["rows_done"]
-            verdict.require(Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done)
+            verdict.require(
+                Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
+            )
 
 
 def _judge_serving(build: Build, verdict: Verdict) -> None:
@@ -89,9 +97,13 @@ def _judge_serving(build: Build, verdict: Verdict) -> None:
 
     first_ready = min(ready + served, key=lambda call: call.end, default=None)
     for call in unready:
-        verdict.require(promise, not first_ready or call.start < first_ready.end, call, "is not ready after", first_ready)
+        verdict.require(
+            promise, not first_ready or call.start < first_ready.end, call, "is not ready after", first_ready
+        )
     for call in served:
         verdict.require(promise, not failed, call, "was answered by an index that failed:", failed)
         if ready and "at" not in call.request:
             ready_instant = ready[0].reply["ready_instant"]
-            verdict.require(promise, call.reply["instant"] >= ready_instant, call, "was answered before instant", ready_instant)
+            verdict.require(
+                promise, call.reply["instant"] >= ready_instant, call, "was answered before instant", ready_instant
+            )

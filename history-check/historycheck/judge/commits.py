@@ -28,7 +28,11 @@ class Commit:
     def in_doubt(self) -> bool:
         """It may have been committed with nobody told."""
         settled = any(call.ok or call.error == "refused" for call in self.attempts)
-        return not settled and not self.reuses_a_part and any(call.unknown or call.error == "expired" for call in self.attempts)
+        return (
+            not settled
+            and not self.reuses_a_part
+            and any(call.unknown or call.error == "expired" for call in self.attempts)
+        )
 
 
 def gather_commits(calls: list[Call]) -> list[Commit]:
@@ -56,7 +60,9 @@ def judge_commits(commits: list[Commit], seen: HighWater, verdict: Verdict) -> N
         owner = owners.setdefault(instant, acknowledged)
         verdict.require(promise, owner is acknowledged, acknowledged, "and", owner, "both got instant", instant)
         earlier, witness = seen.before(commit.first.start)
-        verdict.require(promise, instant > earlier, acknowledged, "got instant", instant, "after", witness, "saw", earlier)
+        verdict.require(
+            promise, instant > earlier, acknowledged, "got instant", instant, "after", witness, "saw", earlier
+        )
         for call in commit.attempts:
             agrees = call.reply["instant"] == instant if call.ok else call.error != "refused"
             verdict.require(promise, agrees, call, "got", call.reply, "but", acknowledged, "got instant", instant)

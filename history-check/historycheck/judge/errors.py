@@ -36,4 +36,6 @@ def judge_errors(definition: Json, calls: list[Call], commits: list[Commit], ver
         for call in commit.attempts:
             if call.error in ("refused", "expired") and not commit.reuses_a_part:
                 age = call.end - born
-                verdict.require(promise, age >= definition["request_seconds"] - 1, call, f"after {age:.1f} s:", call.reply)
+                verdict.require(
+                    promise, age >= definition["request_seconds"] - 1, call, f"after {age:.1f} s:", call.reply
+                )

@@ -1,6 +1,7 @@
 """What the record exercised, and its timings. These are reported and never judged, as they depend on the machine."""
 
 from collections import Counter, defaultdict
+from itertools import pairwise
 from statistics import median
 
 from ..record import Call, Fault, Json
@@ -42,11 +43,11 @@ def _takeovers(calls: list[Call]) -> int:
     for call in calls:
         if call.kind == "table" and call.ok and call.reply["sequencer"]:
             sequencers[call.table].append((call.reply["instant"], call.reply["sequencer"]))
-    return sum(a[1] != b[1] for seen in map(sorted, sequencers.values()) for a, b in zip(seen, seen[1:]))
+    return sum(a[1] != b[1] for seen in map(sorted, sequencers.values()) for a, b in pairwise(seen))
 
 
 def _pauses(calls: list[Call], acknowledged: list[Commit], faults: list[Fault]) -> Json:
-    """From a lone fault on a table's sequencer to the first acknowledgement of a commit that was first sent after it."""
+    """From a lone fault on a sequencer until a commit that was first sent after it is acknowledged."""
     views = [call for call in calls if call.kind == "table" and call.ok]
     acknowledgements = [(commit.first.start, call) for commit in acknowledged if (call := commit.acknowledgement)]
     pauses = defaultdict(list)
@@ -54,7 +55,9 @@ def _pauses(calls: list[Call], acknowledged: list[Commit], faults: list[Fault]) 
         sequencers = {call.table: call.reply["sequencer"] for call in views if call.end < fault.start}
         for table in (table for table, sequencer in sequencers.items() if [sequencer] == fault.nodes):
             ends = [call.end for sent, call in acknowledgements if call.table == table and sent > fault.start]
-            if ends and not any(other is not fault and other.start < min(ends) and other.end > fault.start for other in faults):
+            if ends and not any(
+                other is not fault and other.start < min(ends) and other.end > fault.start for other in faults
+            ):
                 pauses["kill" if fault.kind.endswith("-disk") else fault.kind].append(min(ends) - fault.start)
     return {kind: _spread(seconds) for kind, seconds in sorted(pauses.items())}
 

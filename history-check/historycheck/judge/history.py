@@ -14,7 +14,9 @@ from .verdict import Promise, Verdict
 def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     verdict = Verdict()
     for call in record:
-        verdict.require(Promise.HONEST_ERRORS, "malformed" not in call.reply, call, "ends with", call.reply.get("malformed"))
+        verdict.require(
+            Promise.HONEST_ERRORS, "malformed" not in call.reply, call, "ends with", call.reply.get("malformed")
+        )
         if call.kind == "gave_up":
             verdict.require(Promise.RECOVERS, False, call.request["client"], "gave up at line", call.line)
     for fault in faults:

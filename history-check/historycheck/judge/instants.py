@@ -20,12 +20,16 @@ def judge_freshness(calls: list[Call], seen: HighWater, verdict: Verdict) -> Non
             verdict.require(Promise.FRESH, instant == call.request["at"], call, "read", instant, "for", call.request)
         else:
             known, witness = seen.before(call.start)
-            verdict.require(Promise.FRESH, instant >= known, call, "read instant", instant, "after", witness, "saw", known)
+            verdict.require(
+                Promise.FRESH, instant >= known, call, "read instant", instant, "after", witness, "saw", known
+            )
         verdict.require(Promise.FRESH, call.reply.get("header_instant", instant) == instant, call, "names two instants")
 
 
 def judge_retention(definition: Json, calls: list[Call], commits: list[Commit], verdict: Verdict) -> None:
-    horizon = HighWater((call.reply["oldest_instant"], call) for call in calls if call.ok and "oldest_instant" in call.reply)
+    horizon = HighWater(
+        (call.reply["oldest_instant"], call) for call in calls if call.ok and "oldest_instant" in call.reply
+    )
     # An instant cannot have been replaced before any commit up to the next instant was sent.
     sent = sorted((call.reply["instant"], commit.first.start) for commit in commits if (call := commit.acknowledgement))
     instants = [instant for instant, _ in sent]
@@ -36,7 +40,9 @@ def judge_retention(definition: Json, calls: list[Call], commits: list[Commit], 
         at = call.request["at"]
         if call.ok:
             oldest, witness = horizon.before(call.start)
-            verdict.require(Promise.RETENTION, at >= oldest, call, "read", at, "after", witness, "gave the oldest as", oldest)
+            verdict.require(
+                Promise.RETENTION, at >= oldest, call, "read", at, "after", witness, "gave the oldest as", oldest
+            )
         elif call.error == "expired":
             age = call.end - replaced_after[bisect_right(instants, at + 1)]
             old_enough = age >= definition["retain_seconds"] - _CLOCK_SKEW_SECONDS

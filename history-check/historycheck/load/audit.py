@@ -24,6 +24,7 @@ def audit(builder: Builder) -> None:
             builder.insist("verify", {}, index.note())
     for server in builder.run.servers:
         builder.insist("scan", {}, {"final": True}, server)
+    builder.insist("scan", {"at": builder.session.latest_instant})
     builder.insist("table", {})
 
 

@@ -27,5 +27,6 @@ def s3_put(url: str, user: str, content: bytes) -> bool:
     """Makes a bucket or an object. curl signs the request."""
     command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "3", "--request", "PUT", url]
     command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", user, "--data-binary", "@-"]
-    command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--header", "Content-Type: application/octet-stream"]
-    return subprocess.run(command, input=content, capture_output=True).returncode == 0
+    command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    command += ["--header", "Content-Type: application/octet-stream"]
+    return subprocess.run(command, input=content, capture_output=True, check=False).returncode == 0

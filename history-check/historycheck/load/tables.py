@@ -79,7 +79,7 @@ class Table:
 
 
 def tables(prefix: str) -> list[Table]:
-    """Only the table with no key forgets requests: there the place of a commit that stays unknown changes no other row."""
+    """Only the table with no key forgets requests: there a commit that stays unknown supersedes nothing."""
     return [
         Table(f"{prefix}_shipments", ["id"], 3000, retain_seconds=8, request_seconds=86400, most_rows_per_part=30),
         Table(f"{prefix}_events", ["id", "seq"], 600, retain_seconds=90, request_seconds=86400, most_rows_per_part=10),

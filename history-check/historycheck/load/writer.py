@@ -78,8 +78,8 @@ class Writer(Client):
 
     def _race(self, request: Json) -> None:
         """Sends the same commit through some server at the same moment."""
-        arguments = ("commit", self.table.name, self.random.choice(self.run.servers), request, {}, 2)
-        threading.Thread(target=self.run.api.call, args=arguments).start()
+        server = self.random.choice(self.run.servers)
+        threading.Thread(target=self.run.api.call, args=("commit", self.table.name, server, request, {}, 2)).start()
 
     def _repeat(self, batch: Batch) -> None:
         """None of these may change the table."""
@@ -105,11 +105,15 @@ class Writer(Client):
         return str(call.reply["part"])
 
     def _file(self, rows: list[Row]) -> str | None:
+        if not self.run.lake:
+            return None
         start = now()
-        uri = self.run.lake and self.run.lake.put(f"{self.table.name}-{self._unique()}.parquet", parquet.encode(rows))
+        uri = self.run.lake.put(f"{self.table.name}-{self._unique()}.parquet", parquet.encode(rows))
         if uri:
             content = {"kind": "rows", "columns": COLUMNS, "rows": rows}
-            self.run.api.recorder.add(Call("upload", self.table.name, "lake", start, now(), content, 200, {"part": uri}))
+            self.run.api.recorder.add(
+                Call("upload", self.table.name, "lake", start, now(), content, 200, {"part": uri})
+            )
         return uri
 
     def _rows(self) -> list[Row]:

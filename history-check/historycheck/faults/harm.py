@@ -1,0 +1,87 @@
+"""Makes one fault, and mends it."""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import AsyncIterator, Iterator
+
+from .cluster import Cluster
+from .kinds import Kind
+from .link import Link, Mode
+from .network import CLIENTS, STORE
+from .node import Node
+
+_SIGNALS = {"kill": signal.SIGKILL, "power": signal.SIGKILL, "terminate": signal.SIGTERM, "freeze": signal.SIGSTOP}
+
+
+def is_possible(cluster: Cluster, kind: Kind) -> bool:
+    node = cluster.servers[0]
+    lacks_link = (kind.store_link and not node.store_link) or (kind.peer_link and not node.peer_link)
+    lacks_network = (kind.packets or kind.process == "power") and not cluster.network
+    return not lacks_link and not lacks_network
+
+
+@contextlib.asynccontextmanager
+async def harm(cluster: Cluster, kind: Kind, victims: list[Node]) -> AsyncIterator[None]:
+    with contextlib.ExitStack() as mend:
+        for node in victims:
+            mend.enter_context(_set(node.store_link, kind.store_link))
+            mend.enter_context(_set(node.peer_link, kind.peer_link))
+        if kind.packets and cluster.network:
+            mend.enter_context(cluster.network.dropping(_routes(cluster, kind, victims)))
+        if kind.process and kind.store_link:
+            await asyncio.sleep(0.3)  # so that the link holds requests that outlive their sender
+        if kind.process:
+            _stop(cluster, kind, victims)
+        yield
+    if kind.process == "freeze":
+        for node in victims:
+            node.send(signal.SIGCONT)
+    elif kind.process:
+        await _restart(cluster, kind, victims)
+
+
+def _stop(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
+    assert kind.process
+    if kind.process == "power" and cluster.network:
+        for node in victims:
+            node.send(signal.SIGSTOP)
+        for node in victims:
+            cluster.network.unplug(node.host)
+    for node in victims:
+        node.send(_SIGNALS[kind.process])
+
+
+async def _restart(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
+    for node in victims:
+        node.kill()
+    if kind.process == "power" and cluster.network:
+        disks = [node.disk for node in victims] + [cluster.store_disk] * (kind.victims == "all")
+        await asyncio.gather(*(asyncio.to_thread(disk.cut_power) for disk in disks if disk))
+        for node in victims:
+            cluster.network.plug(node.host)
+    for node in victims:
+        if kind.disk == "old":
+            node.swap_disk()
+        elif kind.disk == "empty":
+            node.empty_disk()
+        node.start()
+    await asyncio.gather(*map(cluster.until_healthy, victims))
+
+
+def _routes(cluster: Cluster, kind: Kind, victims: list[Node]) -> list[tuple[str, str]]:
+    peers = [node.host for node in cluster.nodes if node not in victims]
+    inward = [(peer, node.host) for node in victims for peer in peers]
+    if kind.packets == "one-way":
+        return inward
+    beyond = {"peers-and-store": [STORE], "everyone": [STORE, CLIENTS]}.get(str(kind.packets), [])
+    return inward + [(node.host, other) for node in victims for other in peers + beyond]
+
+
+@contextlib.contextmanager
+def _set(link: Link | None, mode: Mode | None) -> Iterator[None]:
+    if link and mode:
+        link.mode = mode
+    yield
+    if link and link.mode is mode:
+        link.mode = Mode.OPEN

@@ -1,0 +1,43 @@
+"""Every kind of fault: whom it hits, and what it does to their process, links and packets."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from .link import Mode
+
+
+@dataclass(frozen=True)
+class Kind:
+    victims: Literal["one", "server", "half", "workers", "all"] = "one"
+    process: Literal["kill", "terminate", "freeze", "power"] | None = None
+    disk: Literal["old", "empty"] | None = None
+    store_link: Mode | None = None
+    peer_link: Mode | None = None
+    packets: Literal["peers", "one-way", "peers-and-store", "everyone"] | None = None
+
+
+KINDS = {
+    "kill": Kind(process="kill"),
+    "kill-old-disk": Kind(process="kill", disk="old"),
+    "kill-empty-disk": Kind(process="kill", disk="empty"),
+    "kill-in-flight": Kind(process="kill", store_link=Mode.SILENT),
+    "kill-workers": Kind("workers", process="kill"),
+    "kill-all": Kind("all", process="kill"),
+    "terminate": Kind(process="terminate"),
+    "freeze": Kind(process="freeze"),
+    "cut-from-peers": Kind("server", peer_link=Mode.SILENT),
+    "cut-from-store": Kind(store_link=Mode.SILENT),
+    "cut-off": Kind("server", peer_link=Mode.SILENT, store_link=Mode.SILENT),
+    "store-slow": Kind("all", store_link=Mode.SLOW),
+    "store-silent": Kind("all", store_link=Mode.SILENT),
+    "store-away": Kind("all", store_link=Mode.BROKEN),
+    "store-loses-replies": Kind("all", store_link=Mode.LOSSY),
+    "partition-one": Kind(packets="peers"),
+    "partition-one-way": Kind(packets="one-way"),
+    "partition-halves": Kind("half", packets="peers"),
+    "partition-from-store": Kind("half", packets="peers-and-store"),
+    "partition-from-everyone": Kind(packets="everyone"),
+    "power-cut": Kind(process="power"),
+    "power-cut-all": Kind("all", process="power"),
+    "lose-node": Kind(process="power", disk="empty"),
+}

@@ -1,0 +1,35 @@
+"""A MinIO on loopback with one bucket. The faults never touch it, only the links to it."""
+
+import contextlib
+import os
+import secrets
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from ..load.lake import s3_put
+
+BUCKET = "history"
+
+
+@contextlib.contextmanager
+def minio(folder: Path, port: int) -> Iterator[dict[str, str]]:
+    """Yields its credentials as environment variables."""
+    user, secret, address = "history", secrets.token_hex(16), f"127.0.0.1:{port}"
+    environment = os.environ | {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": secret}
+    environment |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
+    command = ["minio", "server", "--quiet", "--address", address, str(folder / "store")]
+    with (
+        open(folder / "minio.log", "wb") as log,
+        subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,
+    ):
+        try:
+            deadline = time.monotonic() + 120
+            while not s3_put(f"http://{address}/{BUCKET}", f"{user}:{secret}", b""):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"Cannot start MinIO. See {log.name}.")
+                time.sleep(0.2)
+            yield {"AWS_ACCESS_KEY_ID": user, "AWS_SECRET_ACCESS_KEY": secret}
+        finally:
+            process.kill()

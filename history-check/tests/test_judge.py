@@ -1,0 +1,108 @@
+"""The judge must pass a sound record, and name the right promise for each doctored one."""
+
+import unittest
+
+from sample import A1, A2, A3, B1, C1, DOUBT1, DOUBT2, HELD, REFUSED, Sample, rows, status
+
+from historycheck.judge.verdict import Promise
+from historycheck.record import Fault, Json
+
+# What is wrong: the call, the reply and status that it gets, and the promise that this breaks.
+DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
+    "a repeat commits again": ("repeat", {"instant": 7}, 200, Promise.COMMITS_ONCE),
+    "a repeat is refused": ("repeat", {"error": "refused"}, 409, Promise.COMMITS_ONCE),
+    "a part commits twice": ("reused part", {"instant": 7}, 200, Promise.COMMITS_ONCE),
+    "two commits share an instant": ("held", {"instant": 6}, 200, Promise.COMMITS_ONCE),
+    "a commit goes before an instant that was read": ("held", {"instant": 7}, 200, Promise.COMMITS_ONCE),
+    "a commit is lost": ("last scan", rows(13, A3, C1), 200, Promise.DURABLE),
+    "a row is doubled": ("last scan", rows(13, A3, C1, HELD, HELD), 200, Promise.DURABLE),
+    "a commit is half applied": ("last scan", rows(13, A3, B1, C1, HELD), 200, Promise.DURABLE),
+    "the first write of a key in a commit wins": ("last scan", rows(13, A2, C1, HELD), 200, Promise.DURABLE),
+    "a refused commit appears": ("last scan", rows(13, A3, C1, HELD, REFUSED), 200, Promise.DURABLE),
+    "half of an unknown commit appears": ("last scan", rows(13, A3, C1, HELD, DOUBT1), 200, Promise.DURABLE),
+    "an unknown commit appears and vanishes": ("scan", rows(12, A3, C1, HELD, DOUBT1, DOUBT2), 200, Promise.DURABLE),
+    "a page repeats a row": ("page 2", rows(8, C1, HELD), 200, Promise.DURABLE),
+    "a page skips a row": ("page 2", rows(8), 200, Promise.DURABLE),
+    "a page is of another instant": ("page 2", rows(9, HELD), 200, Promise.DURABLE),
+    "the latest is stale": ("prefix", rows(7), 200, Promise.FRESH),
+    "another instant is read": ("old lookup", rows(4, A1, B1), 200, Promise.FRESH),
+    "the header names another instant": ("lookup", rows(7) | {"header_instant": 6}, 200, Promise.FRESH),
+    "a straggler is missing": ("prefix", rows(8), 200, Promise.EXACT),
+    "a superseded row is returned": ("lookup", rows(7, A1), 200, Promise.EXACT),
+    "an old instant lacks a row": ("old lookup", rows(3, A1), 200, Promise.EXACT),
+    "null matches a prefix": ("prefix", rows(8, HELD, C1), 200, Promise.EXACT),
+    "a value is changed": ("prefix", rows(8, ["d", 0, "E2", 5, "d1"]), 200, Promise.EXACT),
+    "a count includes the upper bound": ("count", {"instant": 8, "count": 2}, 200, Promise.EXACT),
+    "verify finds a difference": ("verify", {"instant": 8, "exact": False}, 200, Promise.EXACT),
+    "an instant expires early": ("old lookup", {"error": "expired"}, 410, Promise.RETENTION),
+    "an expired instant is read": ("expired", rows(3, A1, B1, C1), 200, Promise.RETENTION),
+    "a scan stands in for the index": (
+        "prefix",
+        rows(8, HELD) | {"stats": {"files_scanned": 2}},
+        200,
+        Promise.INDEX_ANSWERS,
+    ),
+    "a building index answers": ("early lookup", rows(4, A1, B1), 200, Promise.ONLY_READY_SERVES),
+    "a failed index answers": ("failed lookup", rows(10), 200, Promise.ONLY_READY_SERVES),
+    "a ready index is not ready": ("lookup", {"error": "not_ready"}, 409, Promise.ONLY_READY_SERVES),
+    "a failed index becomes ready": ("still failed", status("ready", 3), 200, Promise.STATES_ARE_FINAL),
+    "a failed index builds again": ("still failed", status("building", 0), 200, Promise.STATES_ARE_FINAL),
+    "a ready index builds again": ("still ready", status("building", 3), 200, Promise.STATES_ARE_FINAL),
+    "a build fails with no cause": ("more progress", status("failed", 3), 200, Promise.STATES_ARE_FINAL),
+    "an index vanishes": ("still ready", {"error": "not_found"}, 404, Promise.STATES_ARE_FINAL),
+    "progress is lost": ("more progress", status("building", 1), 200, Promise.DURABLE_PROGRESS),
+    "an object is gone": ("scan", {"error": "damaged"}, 500, Promise.HONEST_ERRORS),
+    "a known instant is called invalid": ("old lookup", {"error": "invalid"}, 400, Promise.HONEST_ERRORS),
+    "a broken reply looks complete": ("scan", {"malformed": '{"rows": ['}, 200, Promise.HONEST_ERRORS),
+    "a fresh part is refused": ("doubt", {"error": "refused"}, 409, Promise.HONEST_ERRORS),
+    "a server never recovers": ("last scan", {}, 0, Promise.RECOVERS),
+}
+
+
+class JudgeTest(unittest.TestCase):
+    def assert_passes(self, sample: Sample) -> None:
+        verdict = sample.verdict()
+        self.assertTrue(verdict.passed, verdict.text())
+
+    def test_a_sound_record_passes(self) -> None:
+        self.assert_passes(Sample())
+
+    def test_each_doctored_record_breaks_its_promise(self) -> None:
+        for wrong, (label, reply, status_code, promise) in DOCTORED.items():
+            with self.subTest(wrong):
+                sample = Sample()
+                sample.doctor(label, reply, status_code)
+                verdict = sample.verdict()
+                self.assertIn(promise, verdict.violations, verdict.text())
+                self.assertFalse(verdict.passed)
+
+    def test_every_promise_has_a_doctored_record(self) -> None:
+        self.assertEqual(set(Promise), {promise for *_, promise in DOCTORED.values()})
+
+    def test_an_unknown_commit_may_appear_whole(self) -> None:
+        sample = Sample()
+        sample.doctor("last scan", rows(13, A3, C1, HELD, DOUBT1, DOUBT2))
+        self.assert_passes(sample)
+
+    def test_a_read_may_miss_a_commit_that_overlaps_it(self) -> None:
+        sample = Sample()
+        sample.doctor("prefix", rows(7))
+        sample.calls["held"].end = sample.calls["prefix"].start + 0.1
+        self.assert_passes(sample)
+
+    def test_a_record_that_leaves_a_promise_untested_does_not_pass(self) -> None:
+        sample = Sample()
+        del sample.calls["prefix"]
+        self.assertFalse(sample.verdict().passed)
+
+    def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
+        sample = Sample()
+        sample.faults.append(Fault("exited-unasked", 1, 1, ["s"]))
+        self.assertIn(Promise.RECOVERS, sample.verdict().violations)
+
+    def test_the_pause_runs_from_the_fault_to_the_next_new_commit(self) -> None:
+        sample = Sample()
+        sample.faults += [Fault("freeze", 10, 14, ["s"]), Fault("kill", 18, 19, ["a follower"])]
+        self.assertEqual(
+            {"freeze": {"count": 1, "median": 3.5, "max": 3.5}}, sample.verdict().figures["commit_pause_seconds"]
+        )
