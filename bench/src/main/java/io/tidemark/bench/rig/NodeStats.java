@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Asks single nodes about themselves, with no failover. */
 final class NodeStats implements AutoCloseable {
@@ -20,7 +21,11 @@ final class NodeStats implements AutoCloseable {
     private final Map<URI, TidemarkClient> clients = new ConcurrentHashMap<>();
 
     static TidemarkClient.Builder clientOf(List<URI> urls) {
-        return TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN"));
+        return TidemarkClient.builder(urls).token(token());
+    }
+
+    static @Nullable String token() {
+        return System.getenv("TIDEMARK_TOKEN");
     }
 
     /** Empty for a node that is down. */

@@ -31,6 +31,7 @@ public final class Rig implements AutoCloseable {
     private final ObjectStore store;
     private final List<ObjectStore> files;
     private final TidemarkClient client;
+    private final Crowd crowd;
 
     public Rig(RigOptions options, Console console) {
         this.options = options;
@@ -53,6 +54,7 @@ public final class Rig implements AutoCloseable {
         this.files = (local == null ? options.data.stream().map(StoreConfig::address) : local.data().stream())
                 .map(Stores::openPlain)
                 .toList();
+        this.crowd = new Crowd(options.crowd, store, scheduler);
         this.client = NodeStats.clientOf(servers)
                 .store(options.storeDelay ? DelayedStore.likeS3(store, scheduler) : store)
                 .build();
@@ -89,6 +91,10 @@ public final class Rig implements AutoCloseable {
                 .mapToLong(reading -> reading.required("heap_used_bytes").asLong())
                 .max()
                 .orElse(0);
+    }
+
+    public Crowd crowd() {
+        return crowd;
     }
 
     public boolean keeps() {
@@ -135,6 +141,7 @@ public final class Rig implements AutoCloseable {
         facts.put("store_delay", options.storeDelay);
         facts.put("servers", servers.size());
         facts.put("workers", workers.size());
+        facts.put("crowd", options.crowd);
         facts.put("cores", cores());
         facts.put("processor", Processor.name());
         facts.put("java", Runtime.version().toString());
@@ -143,6 +150,7 @@ public final class Rig implements AutoCloseable {
 
     @Override
     public void close() {
+        crowd.close();
         client.close();
         stats.close();
         store.close();

@@ -27,6 +27,11 @@ public final class RigOptions {
     @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
     int workers = 1;
 
+    @Option(
+            names = "--crowd",
+            description = "Adds this many one-slot workers inside the benchmark's process; some are slow.")
+    int crowd;
+
     @Option(names = "--minio", description = "Start MinIO as the store, in place of a folder.")
     boolean minio;
 

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 public record MainJob(
         Duration idle, Duration buildTime, List<Kill> kills, LookupLoad load, Duration lookupTime, boolean verify) {
     private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+    private static final double CROWD_KILL_SHARE = 0.2;
     private static final Duration OUTAGE = Duration.ofSeconds(2);
     private static final Duration AFTERMATH = Duration.ofSeconds(10);
 
@@ -71,6 +72,10 @@ public record MainJob(
                 ? Math.max(1, trial.get("").required("stored_rows").asLong() * 1000 / buildTime.toMillis())
                 : 0;
         IndexBuild building = new IndexBuild(trial, BOTH, rate);
+        if (rig.crowd().size() > 0) {
+            building.awaitShare(CROWD_KILL_SHARE);
+            rig.console().say("Killed %d workers of the crowd", rig.crowd().killTenth());
+        }
         List<Killing> killings = kills.stream()
                 .sorted()
                 .map(kill -> killAndRestart(trial, building, kill))

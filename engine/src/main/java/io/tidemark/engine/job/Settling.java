@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** Turns the tail's keys into deletion vectors. */
 final class Settling {
+    /** Every task of a round names all its commits, and reads from each. */
+    private static final int MOST_COMMITS = 20_000;
+
     private final Term term;
 
     Settling(Term term) {
@@ -85,8 +88,10 @@ final class Settling {
     /** As far as the workers' memory for keys allows, but at least one commit. */
     private long reach(TableState snapshot) {
         long keys = 0;
+        int commits = 0;
         for (TailCommit commit : snapshot.tail().between(snapshot.tail().settledThrough(), snapshot.instant())) {
-            if (keys > 0 && keys + commit.keyCount() > term.settings().settleKeys()) {
+            if (++commits > MOST_COMMITS
+                    || (keys > 0 && keys + commit.keyCount() > term.settings().settleKeys())) {
                 return commit.instant() - 1;
             }
             keys += commit.keyCount();
