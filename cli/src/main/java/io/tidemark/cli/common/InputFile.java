@@ -14,6 +14,7 @@ import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectStore;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -73,7 +74,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
             return terminal.in();
         }
         try {
-            return new java.io.FileInputStream(path().toFile());
+            return new FileInputStream(path().toFile());
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot open " + e.getMessage(), e);
         }

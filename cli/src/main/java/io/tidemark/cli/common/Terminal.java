@@ -1,5 +1,8 @@
 package io.tidemark.cli.common;
 
+import java.io.Console;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,10 +33,10 @@ public record Terminal(
     }
 
     public static Terminal system() {
-        java.io.Console console = System.console();
+        Console console = System.console();
         return new Terminal(
                 System.in,
-                new java.io.FileOutputStream(java.io.FileDescriptor.out),
+                new FileOutputStream(FileDescriptor.out),
                 System.err,
                 System.getenv(),
                 Path.of("").toAbsolutePath(),

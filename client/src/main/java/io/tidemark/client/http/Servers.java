@@ -17,6 +17,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -48,7 +49,7 @@ public final class Servers {
     private final Duration patience;
     private final RetryPolicy<Object> retries;
     private final AtomicInteger turn =
-            new AtomicInteger(java.util.concurrent.ThreadLocalRandom.current().nextInt());
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
     public Servers(List<URI> urls, @Nullable String token, @Nullable SSLContext tls, Duration patience) {
         if (urls.isEmpty()) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -46,7 +47,7 @@ final class JsonLines<T> extends Lookahead<T> {
             throw e.code() == ErrorCode.INVALID
                     ? InputErrors.atLine(json.currentTokenLocation().getLineNr(), e.getMessage())
                     : e;
-        } catch (java.io.CharConversionException e) {
+        } catch (CharConversionException e) {
             throw InputErrors.atLine(json.currentLocation().getLineNr(), "It is not Unicode text");
         } catch (IOException e) {
             throw new UncheckedIOException(e);

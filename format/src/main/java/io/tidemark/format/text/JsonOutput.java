@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Types;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.Map;
 final class JsonOutput implements RowOutput {
     private static final ObjectMapper FIELDS = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(com.fasterxml.jackson.databind.SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+            .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
     private interface Step {
         void run() throws IOException;
