@@ -11,7 +11,7 @@ from .link import Link, Mode
 from .network import CLIENTS, STORE
 from .node import Node
 
-_SIGNALS = {"kill": signal.SIGKILL, "power": signal.SIGKILL, "terminate": signal.SIGTERM, "freeze": signal.SIGSTOP}
+_SIGNALS = {"kill": signal.SIGKILL, "power": signal.SIGSTOP, "terminate": signal.SIGTERM, "freeze": signal.SIGSTOP}
 
 
 def is_possible(cluster: Cluster, kind: Kind) -> bool:
@@ -43,21 +43,21 @@ async def harm(cluster: Cluster, kind: Kind, victims: list[Node]) -> AsyncIterat
 
 def _stop(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
     assert kind.process
-    if kind.process == "power" and cluster.network:
-        for node in victims:
-            node.send(signal.SIGSTOP)
-        for node in victims:
-            cluster.network.unplug(node.host)
     for node in victims:
         node.send(_SIGNALS[kind.process])
+    if kind.process == "power" and cluster.network:
+        for node in victims:
+            cluster.network.unplug(node.host)
+            node.kill()
+        for disk in [cluster.store_disk] * (kind.victims == "all") + [node.disk for node in victims]:
+            if disk:
+                disk.cut_power()
 
 
 async def _restart(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
     for node in victims:
         node.kill()
     if kind.process == "power" and cluster.network:
-        disks = [node.disk for node in victims] + [cluster.store_disk] * (kind.victims == "all")
-        await asyncio.gather(*(asyncio.to_thread(disk.cut_power) for disk in disks if disk))
         for node in victims:
             cluster.network.plug(node.host)
     for node in victims:
