@@ -34,8 +34,7 @@ public enum LookupWindow {
         if (this == COLD) {
             rig.faults().restartServersInTurn();
         }
-        List<String> victim =
-                this == FREEZE || this == KILL ? List.of(rig.faults().nodeAt(trial.sequencer())) : List.of();
+        List<String> victim = this == FREEZE || this == KILL ? List.of(trial.sequencer()) : List.of();
         UsageMeter meter = rig.meter();
         long start = System.nanoTime();
         List<LookupLoad.Result> results = load(given).run(trial, () -> {
@@ -53,6 +52,12 @@ public enum LookupWindow {
             rig.faults().thaw(victim);
         }
         Usage usage = meter.read();
+        long lookups =
+                results.stream().mapToLong(result -> result.totals().lookups()).sum();
+        rig.console()
+                .say(
+                        "Each took %.2f ms of the servers' CPU and %.1f store requests",
+                        usage.serverCoreSeconds() * 1000 / lookups, (double) usage.storeRequests() / lookups);
         if (this == KILL) {
             rig.faults().restart(victim);
         }

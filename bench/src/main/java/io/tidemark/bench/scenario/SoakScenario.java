@@ -83,7 +83,7 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
     /** From killing a server, a follower if there is one, until it has answered a lookup. */
     private double restartSeconds(Trial trial, String table) {
         Faults faults = trial.rig().faults();
-        String sequencer = faults.nodeAt(trial.sequencer());
+        String sequencer = trial.sequencer();
         String server = faults.servers().stream()
                 .filter(name -> !name.equals(sequencer))
                 .findFirst()

@@ -1,29 +1,27 @@
 package io.tidemark.client.http;
 
 import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
 
 /** One server, and whether it shows signs of life. All callers share one probe. */
 final class Endpoint {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
     private static final long PROBE_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
-    private final HttpClient http;
+    private final Connections http;
     private final String url;
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile long probedNanos = System.nanoTime() - PROBE_GAP_NANOS;
     private volatile long aliveNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
     private volatile boolean silent;
 
-    Endpoint(HttpClient http, URI url) {
+    Endpoint(Connections http, URI url) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
             throw ErrorCode.INVALID.error(
                     "Invalid server URL '" + url + "'. Write it as http://host:port or https://host:port.");
@@ -54,20 +52,29 @@ final class Endpoint {
         if (System.nanoTime() - probedNanos < PROBE_GAP_NANOS || !probing.compareAndSet(false, true)) {
             return;
         }
-        HttpRequest health = HttpRequest.newBuilder(resolve("/health")).build();
-        CompletableFuture<?> exchange = http.sendAsync(health, HttpResponse.BodyHandlers.discarding());
-        exchange.copy()
-                .orTimeout(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((reply, failure) -> {
-                    probedNanos = System.nanoTime();
-                    silent = failure != null;
-                    if (silent) {
-                        exchange.cancel(true);
-                    } else {
-                        aliveNanos = probedNanos;
-                    }
-                    probing.set(false);
-                });
+        Connections.daemon(this::ask, "tidemark-probe").start();
+    }
+
+    private void ask() {
+        boolean answered = false;
+        long deadline = System.nanoTime() + PROBE_TIMEOUT.toNanos();
+        Reply.Watch timeout = since -> {
+            if (System.nanoTime() - deadline > 0) {
+                throw new IOException("it took too long");
+            }
+        };
+        try (Reply reply = new Reply(http, new HttpGet(resolve("/health")), timeout)) {
+            reply.send();
+            reply.transferTo(OutputStream.nullOutputStream());
+            answered = true;
+            aliveNanos = System.nanoTime();
+        } catch (IOException noSignOfLife) {
+            // Recorded below.
+        } finally {
+            probedNanos = System.nanoTime();
+            silent = !answered;
+            probing.set(false);
+        }
     }
 
     @Override

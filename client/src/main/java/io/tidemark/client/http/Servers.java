@@ -10,9 +10,7 @@ import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +20,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.hc.client5.http.ConnectTimeoutException;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Servers {
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
     private static final Duration LAST_BACKOFF = Duration.ofMillis(250);
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STREAM_SILENCE = Duration.ofSeconds(10);
     private static final int OK = 200;
     private static final int MAX_ERROR_BYTES = 1 << 16;
@@ -43,7 +44,7 @@ public final class Servers {
         T read(Reply reply) throws IOException;
     }
 
-    private final HttpClient http;
+    private final Connections http;
     private final List<Endpoint> endpoints;
     private final @Nullable String token;
     private final Duration patience;
@@ -58,12 +59,7 @@ public final class Servers {
         if (token != null && !token.matches("[!-~]+")) {
             throw ErrorCode.INVALID.error("Invalid token: it must be printable ASCII with no spaces");
         }
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(CONNECT_TIMEOUT)
-                // Nothing here blocks, and each hand-over between threads would add to the call's time.
-                .executor(Runnable::run);
-        this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+        this.http = new Connections(tls);
         this.endpoints = urls.stream().map(url -> new Endpoint(http, url)).toList();
         this.token = token;
         this.patience = patience;
@@ -98,13 +94,8 @@ public final class Servers {
         }
     }
 
-    /** Stops the client's connections, where the JDK can: before 21 they end when it is collected. */
     public void close() {
-        if (http instanceof AutoCloseable closeable) {
-            Thread closer = new Thread(() -> Failsafe.none().run(closeable::close), "tidemark-close");
-            closer.setDaemon(true);
-            closer.start();
-        }
+        http.close();
     }
 
     private Endpoint choose(AtomicInteger position) {
@@ -121,19 +112,23 @@ public final class Servers {
         long start = System.nanoTime();
         Reply reply = new Reply(http, request(server, call), since -> checkWaiting(server, call, start, since));
         try {
-            if (reply.status() != OK) {
-                throw errorOf(server, reply);
+            int status = reply.send();
+            if (status != OK) {
+                throw errorOf(server, status, reply);
             }
             T result = reader.read(reply);
             reply.watchWith(since -> checkSilence(server, since, STREAM_SILENCE));
             return result;
         } catch (IOException e) {
             reply.close();
-            if (e instanceof SSLException && e.getCause() instanceof CertificateException) {
+            if (e instanceof SSLPeerUnverifiedException
+                    || (e instanceof SSLException && e.getCause() instanceof CertificateException)) {
                 throw ErrorCode.UNAUTHORIZED.error(
                         "Cannot trust the certificate of " + server + ": " + e.getMessage(), e);
             }
-            boolean sent = !(e instanceof ConnectException || e instanceof HttpConnectTimeoutException);
+            boolean sent = !(e instanceof ConnectException
+                    || e instanceof ConnectTimeoutException
+                    || e instanceof UnknownHostException);
             inDoubt.compareAndSet(false, sent);
             server.markSilent();
             throw ErrorCode.UNAVAILABLE.error(
@@ -168,22 +163,20 @@ public final class Servers {
         }
     }
 
-    private HttpRequest request(Endpoint server, Call call) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(server.resolve(call.path())).header("Accept", call.accept());
+    private HttpUriRequestBase request(Endpoint server, Call call) {
+        HttpUriRequestBase request = new HttpUriRequestBase(call.method(), server.resolve(call.path()));
+        request.setHeader("Accept", call.accept());
         if (token != null) {
-            request.header("Authorization", "Bearer " + token);
+            request.setHeader("Authorization", "Bearer " + token);
         }
-        if (call.body().length == 0) {
-            return request.method(call.method(), HttpRequest.BodyPublishers.noBody())
-                    .build();
+        if (call.body().length > 0) {
+            request.setHeader("Content-Type", call.bodyType().contentType());
+            request.setEntity(new ByteArrayEntity(call.body(), null));
         }
-        return request.header("Content-Type", call.bodyType().contentType())
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-                .build();
+        return request;
     }
 
-    private static TidemarkException errorOf(Endpoint server, Reply reply) throws IOException {
+    private static TidemarkException errorOf(Endpoint server, int status, Reply reply) throws IOException {
         byte[] body = reply.readNBytes(MAX_ERROR_BYTES);
         if (reply.header("Content-Type").flatMap(MediaType::find).equals(Optional.of(MediaType.JSON))) {
             JsonNode error = Json.MAPPER.readTree(body);
@@ -194,8 +187,7 @@ public final class Servers {
             }
         }
         // A proxy's own error says nothing of what the server did.
-        ErrorCode code = reply.status() >= 500 || reply.status() == 429 ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL;
-        return code.error(
-                server + " replied with HTTP status " + reply.status() + ". Check that it is a Tidemark server.");
+        ErrorCode code = status >= 500 || status == 429 ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL;
+        return code.error(server + " replied with HTTP status " + status + ". Check that it is a Tidemark server.");
     }
 }

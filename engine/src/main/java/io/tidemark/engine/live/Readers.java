@@ -38,7 +38,7 @@ public record Readers(
                 context.parquet(),
                 new RunReader(context.store(), context.scheduler(), context.cache()),
                 new VectorReader(context.store(), context.cache()),
-                new KeySetReader(context.store(), context.scheduler(), context.cache()));
+                new KeySetReader(context.store(), context.cache()));
     }
 
     public DeletionVector vector(DataFile file) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.read;
 
 import io.tidemark.format.run.RunReader;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
 /**
@@ -12,11 +13,16 @@ final class AddressWindow implements RunReader.HitConsumer {
     private final long after;
     private final int capacity;
     private final LongPredicate fileInTable;
+    private final LongPredicate supersedesEarlier;
+    private volatile long floor = Address.BEFORE_ALL;
+    private boolean displaced;
     private long[] addresses = new long[8];
     private int count;
     private volatile long ceiling = Address.AFTER_ALL;
 
-    AddressWindow(long after, int capacity, LongPredicate fileInTable) {
+    /** A candidate in a file that {@code supersedesEarlier} displaces all lower ones; see {@link #displacer}. */
+    AddressWindow(long after, int capacity, LongPredicate fileInTable, LongPredicate supersedesEarlier) {
+        this.supersedesEarlier = supersedesEarlier;
         this.after = after;
         this.capacity = capacity;
         this.fileInTable = fileInTable;
@@ -24,6 +30,10 @@ final class AddressWindow implements RunReader.HitConsumer {
 
     @Override
     public boolean wants(long fileId) {
+        if (fileId < Address.fileId(floor)) {
+            noteDisplaced();
+            return false;
+        }
         return fileId >= Address.fileId(after) && fileId <= Address.fileId(ceiling) && fileInTable.test(fileId);
     }
 
@@ -33,6 +43,11 @@ final class AddressWindow implements RunReader.HitConsumer {
         if (address > after && address <= ceiling) {
             add(address);
         }
+    }
+
+    /** The candidate that lower ones gave way to. They are only known to be dead if its real key is the wanted one. */
+    synchronized OptionalLong displacer() {
+        return displaced ? OptionalLong.of(floor) : OptionalLong.empty();
     }
 
     /** Every address up to here that was offered has been kept. */
@@ -47,6 +62,13 @@ final class AddressWindow implements RunReader.HitConsumer {
     }
 
     private synchronized void add(long address) {
+        if (address < floor) {
+            displaced = true;
+            return;
+        }
+        if (Address.fileId(address) == Address.fileId(floor) || supersedesEarlier.test(Address.fileId(address))) {
+            raiseFloor(address);
+        }
         if (count == addresses.length) {
             if (count >= 2 * capacity) {
                 trim();
@@ -57,6 +79,22 @@ final class AddressWindow implements RunReader.HitConsumer {
         if (address <= ceiling) {
             addresses[count++] = address;
         }
+    }
+
+    private synchronized void noteDisplaced() {
+        displaced = true;
+    }
+
+    private void raiseFloor(long address) {
+        floor = address;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (addresses[i] >= floor) {
+                addresses[kept++] = addresses[i];
+            }
+        }
+        displaced |= kept < count;
+        count = kept;
     }
 
     private void trim() {

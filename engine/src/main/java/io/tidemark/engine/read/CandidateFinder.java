@@ -29,6 +29,13 @@ final class CandidateFinder {
                 index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
     }
 
+    boolean seeksOneRecordKey() {
+        return fromTail.isEmpty()
+                && remaining.ranges().size() == 1
+                && remaining.allExact()
+                && index.spec().encodesKeyOf(view.state().schema());
+    }
+
     void fill(AddressWindow window) {
         fromTail.forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
         if (remaining.ranges().isEmpty()) {

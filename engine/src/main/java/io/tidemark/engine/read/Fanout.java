@@ -14,6 +14,8 @@ import java.util.function.Function;
  */
 final class Fanout {
     private static final Duration SLOW = Duration.ofMillis(1);
+    /** A store that can use this many threads is missing its caches, so steps need not prove that they are slow. */
+    private static final int COLD_PARALLELISM = 128;
 
     private final Scheduler scheduler;
     private final ObjectStore store;
@@ -26,9 +28,12 @@ final class Fanout {
 
     <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> step) {
         List<B> results = new ArrayList<>(inputs.size());
+        boolean cold = store.usefulParallelism() >= COLD_PARALLELISM;
         long start = scheduler.nanoTime();
         while (results.size() < inputs.size()) {
-            int helpers = scheduler.since(start).compareTo(SLOW) < 0 ? 0 : borrow(inputs.size() - results.size() - 1);
+            int helpers = !cold && scheduler.since(start).compareTo(SLOW) < 0
+                    ? 0
+                    : borrow(inputs.size() - results.size() - 1);
             if (helpers == 0) {
                 results.add(step.apply(inputs.get(results.size())));
                 continue;

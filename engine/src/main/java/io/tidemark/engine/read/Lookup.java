@@ -4,6 +4,7 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +64,22 @@ final class Lookup implements ReadAhead.Reads {
     }
 
     private void nextWindow() {
-        AddressWindow window = new AddressWindow(searchedThrough, windowSize, id -> view.file(id) != null);
-        finder.fill(window);
+        AddressWindow window = search(finder.seeksOneRecordKey() ? view::hasUpserts : id -> false);
+        if (window.displacer().stream().anyMatch(address -> !fetcher.matches(address))) {
+            window = search(id -> false);
+        }
         candidates = window.finish();
         next = 0;
         searchedThrough = window.ceiling();
         windowSize = Math.min(MAX_WINDOW, windowSize * WINDOW_GROWTH);
+    }
+
+    /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
+    private AddressWindow search(LongPredicate supersedesEarlier) {
+        AddressWindow window =
+                new AddressWindow(searchedThrough, windowSize, id -> view.file(id) != null, supersedesEarlier);
+        finder.fill(window);
+        return window;
     }
 
     private long[] nextBatch() {

@@ -59,6 +59,13 @@ final class RowFetcher {
         return live;
     }
 
+    /** Whether the row's record key is one that was asked for, live or not. Only for a record-key index. */
+    boolean matches(long address) {
+        DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
+        KeyBatch key = keysOf(read(file, keyColumns, new int[] {Address.position(address)}), keyColumns, keyColumns);
+        return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
+    }
+
     private List<Candidates> byFile(long[] addresses) {
         List<Candidates> files = new ArrayList<>();
         for (int first = 0, end = 0; first < addresses.length; first = end) {

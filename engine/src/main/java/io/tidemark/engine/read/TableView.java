@@ -6,6 +6,7 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,6 +44,13 @@ record TableView(Readers readers, Fanout fanout, TableState state, long instant,
     DataFile file(long id) {
         DataFile file = state.file(id);
         return file != null && file.visibleAt(instant) ? file : null;
+    }
+
+    /** Whether the file is in the table, and known to come from a commit that superseded its keys' earlier rows. */
+    boolean hasUpserts(long id) {
+        return file(id) instanceof DataFile file
+                && state.history().get(file.addedAt()) instanceof Event event
+                && event.kind() == Event.Kind.COMMIT;
     }
 
     /** The files in the table at this instant, in id order. */

@@ -133,6 +133,13 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new Committed(claim(), List.of(new Part(writeFile(rows), null, entries(writeFile(rowsToIndex)))), true));
     }
 
+    /** Stands in for a hash collision. The model knows nothing of it. */
+    void upsertIndexedAs(Object[] row, Object[] other) {
+        List<Object[]> rows = List.<Object[]>of(row);
+        Part part = new Part(writeFile(rows), writeKeys(rows), entries(writeFile(List.<Object[]>of(other))));
+        apply(new Committed(claim(), List.of(part), false));
+    }
+
     void settle() {
         long pin = apply(new PinTaken(Pin.Kind.SETTLE));
         List<TailCommit> commits = List.copyOf(state.tail().commits().values());

@@ -164,6 +164,28 @@ class TableReaderTest {
     }
 
     @Test
+    void aHotKeyCostsTheSameReadsHoweverManyVersionsItHad() {
+        for (int i = 0; i < 50; i++) {
+            table.upsert(row("hot", "A"), row("other", "A"), row("hot", "B"));
+        }
+        for (int settled = 0; settled < 2; settled++) {
+            Answer answer = reader.lookup("by_id", columns -> Condition.equalTo("hot"), LATEST);
+            assertThat(drain(answer)).containsExactly(List.of("hot", "B", version - 1));
+            assertThat(answer.stats().dataReads()).isLessThanOrEqualTo(2);
+            table.settle();
+        }
+    }
+
+    @Test
+    void aLaterKeyWithTheSameHashHidesNothing() {
+        table.upsert(row("asked", "A"));
+        table.upsertIndexedAs(row("stored", "B"), row("asked", "B"));
+        table.settle();
+        assertThat(drain(reader.lookup("by_id", columns -> Condition.equalTo("asked"), LATEST)))
+                .containsExactly(List.of("asked", "A", 0L));
+    }
+
+    @Test
     void verifyFindsWrongEntriesAndDuplicateKeys() {
         table.firstImport(
                 List.of(row("a", "A"), row("a", "A"), row("b", "B"), row("b", "B")),

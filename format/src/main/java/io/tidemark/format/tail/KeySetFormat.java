@@ -65,6 +65,10 @@ final class KeySetFormat {
                 .array());
     }
 
+    static void checkBlock(byte[] sealed, String location) {
+        BLOCK.open(sealed, location);
+    }
+
     static KeyBatch openBlock(byte[] sealed, int count, String location) {
         ByteBuffer body = BLOCK.open(sealed, location);
         int plainLength = body.remaining() < Integer.BYTES ? -1 : body.getInt();

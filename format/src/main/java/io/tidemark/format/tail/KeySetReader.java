@@ -2,7 +2,6 @@ package io.tidemark.format.tail;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
-import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.ObjectStore;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the hashes of a key set, and the real keys at chosen positions. */
 public final class KeySetReader {
@@ -23,16 +23,21 @@ public final class KeySetReader {
 
     private record BlocksKey(Slice slice) {}
 
-    private record DirectoryKey(Slice slice) {}
-
-    private record BlockKey(Slice slice, int block) {}
+    /**
+     * @param starts where each block starts within the key set, and last where it ends
+     * @param all for a small key set, everything after its hashes: lookups and settling both come back to it
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Blocks(long[] starts, byte @Nullable [] all) {
+        long memoryBytes() {
+            return (long) starts.length * Long.BYTES + (all == null ? 0 : all.length);
+        }
+    }
 
     private final ObjectStore store;
-    private final Scheduler scheduler;
     private final ReadCache cache;
 
-    public KeySetReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
-        this.scheduler = scheduler;
+    public KeySetReader(ObjectStore store, ReadCache cache) {
         this.store = store;
         this.cache = cache;
     }
@@ -51,22 +56,19 @@ public final class KeySetReader {
 
     /** The keys at positions that never descend. */
     public List<byte[]> keys(KeysRef keys, int[] positions) {
-        long[] starts = blockStarts(keys);
+        Blocks stored = cache.get(new BlocksKey(keys.slice()), () -> load(keys), Blocks::memoryBytes);
+        long[] starts = stored.starts();
         int[] blocks =
                 Arrays.stream(positions).map(KeySetReader::blockOf).distinct().toArray();
         List<byte[]> found = new ArrayList<>(positions.length);
-        if (blocks.length == 1) {
-            copyKeys(cachedBlock(keys, starts, blocks[0]), blocks[0], positions, found);
-            return found;
-        }
-        if (keys.slice().length() <= MAX_BYTES_TO_KEEP) {
-            // Each task of a settling round comes back to nearly every commit.
-            byte[] all = cache.get(
-                    new BlocksKey(keys.slice()),
-                    () -> read(keys, starts[0], starts[starts.length - 1] - starts[0]),
-                    bytes -> bytes.length);
-            Arrays.stream(blocks)
-                    .forEach(block -> copyKeys(open(keys, starts, block, all, starts[0]), block, positions, found));
+        if (stored.all() != null) {
+            for (int block : blocks) {
+                copyKeys(
+                        open(keys, starts, block, stored.all(), KeySetFormat.hashesLength(keys.count())),
+                        block,
+                        positions,
+                        found);
+            }
             return found;
         }
         for (int first = 0, end; first < blocks.length; first = end) {
@@ -96,16 +98,6 @@ public final class KeySetReader {
         }
     }
 
-    private KeyBatch cachedBlock(KeysRef keys, long[] starts, int block) {
-        return cache.get(
-                new BlockKey(keys.slice(), block),
-                () -> open(
-                        keys,
-                        block,
-                        store.readPart(keys.slice(), starts[block], starts[block + 1] - starts[block], scheduler)),
-                batch -> batch.bytes().length + (long) batch.count() * Integer.BYTES);
-    }
-
     /** Opens a block within bytes that were read from offset {@code from}. */
     private static KeyBatch open(KeysRef keys, long[] starts, int block, byte[] bytes, long from) {
         return open(
@@ -117,19 +109,13 @@ public final class KeySetReader {
         return KeySetFormat.openBlock(sealed, count, keys.slice().location());
     }
 
-    /** Where each block starts within the key set, and last where it ends. */
-    private long[] blockStarts(KeysRef keys) {
-        return cache.get(
-                new DirectoryKey(keys.slice()),
-                () -> readBlockStarts(keys),
-                starts -> (long) starts.length * Long.BYTES);
-    }
-
-    private long[] readBlockStarts(KeysRef keys) {
+    private Blocks load(KeysRef keys) {
         long offset = KeySetFormat.hashesLength(keys.count());
-        long length = KeySetFormat.directoryLength(keys.count());
+        int length = (int) KeySetFormat.directoryLength(keys.count());
+        boolean small = keys.slice().length() <= MAX_BYTES_TO_KEEP;
+        byte[] bytes = read(keys, offset, small ? Math.max(length, keys.slice().length() - offset) : length);
         ByteBuffer ends = KeySetFormat.DIRECTORY.open(
-                read(keys, offset, length), keys.slice().location());
+                Arrays.copyOf(bytes, length), keys.slice().location());
         long[] starts = new long[KeySetFormat.blocks(keys.count()) + 1];
         starts[0] = offset + length;
         for (int i = 1; i < starts.length; i++) {
@@ -137,8 +123,14 @@ public final class KeySetReader {
             if (starts[i] <= starts[i - 1] || starts[i] > keys.slice().length()) {
                 throw new DamagedObjectException(keys.slice().location(), "its blocks of keys are out of order");
             }
+            if (small) {
+                // Damage must not be cached, or it would outlast a repair.
+                KeySetFormat.checkBlock(
+                        Arrays.copyOfRange(bytes, (int) (starts[i - 1] - offset), (int) (starts[i] - offset)),
+                        keys.slice().location());
+            }
         }
-        return starts;
+        return new Blocks(starts, small ? bytes : null);
     }
 
     private byte[] read(KeysRef keys, long offset, long length) {

@@ -7,7 +7,7 @@ import java.util.List;
 /** Builds a {@link TailIndex} from the hashes in commits' key sets. */
 public final class TailLoader {
     private static final int PARALLEL_SEGMENTS = 4;
-    private static final int PARALLEL_READS = 48;
+    private static final int PARALLEL_READS = 96;
 
     private final KeySetReader keySets;
     private final Scheduler scheduler;

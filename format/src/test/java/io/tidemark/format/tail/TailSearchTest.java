@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class TailSearchTest {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final MemoryStore store = new MemoryStore();
-    private final KeySetReader keySets = new KeySetReader(store, scheduler, new ReadCache(scheduler, 1 << 20));
+    private final KeySetReader keySets = new KeySetReader(store, new ReadCache(scheduler, 1 << 20));
     private final TailLoader loader = new TailLoader(keySets, scheduler);
     private final List<PartKeys> parts = new ArrayList<>();
     private final Map<String, TreeSet<WriteOrder>> model = new HashMap<>();
