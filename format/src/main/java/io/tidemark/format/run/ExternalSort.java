@@ -55,7 +55,7 @@ final class ExternalSort {
 
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int rows, boolean piece, Supplier<String> newLocation) {
-        try (ShardWriter shards = new ShardWriter(store, newLocation, layout, limits, piece)) {
+        try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, piece)) {
             EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             for (FileKeys file : files) {

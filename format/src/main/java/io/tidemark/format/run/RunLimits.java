@@ -7,7 +7,9 @@ package io.tidemark.format.run;
  * @param mergeReadBytes for one round of reads from all of a merge's inputs; the next round is read ahead
  * @param blockEntries of the sorted layout; a hash block holds half as many
  * @param wholeShardBytes up to this size a shard is read and cached in one piece
+ * @param writeBytes for one write to the store
  */
-record RunLimits(long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes) {
-    static final RunLimits DEFAULT = new RunLimits(400L << 20, 96 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10);
+record RunLimits(
+        long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes, int writeBytes) {
+    static final RunLimits DEFAULT = new RunLimits(400L << 20, 96 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10, 1 << 20);
 }

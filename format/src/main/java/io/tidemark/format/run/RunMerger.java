@@ -44,7 +44,7 @@ public final class RunMerger {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
         int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
-        try (ShardWriter writer = new ShardWriter(store, newLocation, layout, limits, false)) {
+        try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, false)) {
             EntrySorter sorter = EntrySorter.of(layout);
             BlockEncoder encoder = writer.encoder();
             do {

@@ -1,9 +1,8 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Upload;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,22 +11,27 @@ import org.jspecify.annotations.Nullable;
 final class ShardWriter implements BlockSink, AutoCloseable {
     private static final int MAX_BLOCK_BYTES = 512 << 20;
     private static final int MAX_FLOOR_BYTES = 1 << 20;
-    private static final int WRITE_BYTES = 256 << 10;
 
-    private record Open(String location, Upload upload, DirectoryBuilder directory) {}
+    private record Open(String location, WriteBehind upload, DirectoryBuilder directory) {}
 
     private final ObjectStore store;
+    private final Scheduler scheduler;
     private final Supplier<String> newLocation;
     private final Layout layout;
     private final RunLimits limits;
     private final List<Shard> shards = new ArrayList<>();
     private final boolean piece;
     private @Nullable Open open;
-    private byte[] pending = {};
-    private int pendingBytes;
 
-    ShardWriter(ObjectStore store, Supplier<String> newLocation, Layout layout, RunLimits limits, boolean piece) {
+    ShardWriter(
+            ObjectStore store,
+            Scheduler scheduler,
+            Supplier<String> newLocation,
+            Layout layout,
+            RunLimits limits,
+            boolean piece) {
         this.store = store;
+        this.scheduler = scheduler;
         this.newLocation = newLocation;
         this.layout = layout;
         this.limits = limits;
@@ -43,13 +47,13 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
         if (open == null) {
             String location = newLocation.get();
-            open = new Open(location, store.upload(location), new DirectoryBuilder(layout, piece));
+            open = new Open(
+                    location,
+                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes()),
+                    new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
-        buffer(bytes, length);
-        if (pendingBytes >= WRITE_BYTES) {
-            writePending(open);
-        }
+        open.upload().write(bytes, length);
         directory.add(bytes, length, entries, floor, last);
         if (directory.blocks() >= limits.shardBlocks()
                 || directory.blockBytes() >= MAX_BLOCK_BYTES
@@ -64,25 +68,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
             return;
         }
         byte[] sealed = ending.directory().seal();
-        buffer(sealed, sealed.length);
-        writePending(ending);
+        ending.upload().write(sealed, sealed.length);
         ending.upload().finish();
         close();
         long length = (long) ending.directory().blockBytes() + sealed.length;
         shards.add(ShardRecords.of(Directory.parse(sealed, length, ending.location()), ending.location(), 0));
-    }
-
-    private void buffer(byte[] bytes, int length) {
-        if (pending.length < pendingBytes + length) {
-            pending = Arrays.copyOf(pending, 2 * pendingBytes + length);
-        }
-        System.arraycopy(bytes, 0, pending, pendingBytes, length);
-        pendingBytes += length;
-    }
-
-    private void writePending(Open shard) {
-        shard.upload().write(pending, 0, pendingBytes);
-        pendingBytes = 0;
     }
 
     List<Shard> shards() {

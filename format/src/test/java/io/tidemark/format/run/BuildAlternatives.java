@@ -203,7 +203,7 @@ final class BuildAlternatives {
     private List<Run> bothPieces(List<ParquetSource> files) {
         int pieceRows = files.stream().mapToInt(ParquetSource::rows).sum();
         List<ShardWriter> shards = indexes.stream()
-                .map(index -> new ShardWriter(store, names("out/"), index.layout(), RunLimits.DEFAULT, true))
+                .map(index -> new ShardWriter(store, scheduler, names("out/"), index.layout(), RunLimits.DEFAULT, true))
                 .toList();
         List<EntrySorter> taken = indexes.stream()
                 .map(index -> sorters.take(index.layout(), () -> EntrySorter.of(index.layout())))

@@ -164,7 +164,7 @@ final class PartitionFirst {
         int[] lengths = dealt.stream()
                 .mapToInt(one -> one.ends()[range + 1] - one.ends()[range])
                 .toArray();
-        try (ShardWriter writer = new ShardWriter(store, names, index.layout(), RunLimits.DEFAULT, false)) {
+        try (ShardWriter writer = new ShardWriter(store, scheduler, names, index.layout(), RunLimits.DEFAULT, false)) {
             BlockEncoder encoder = writer.encoder();
             if (index.layout() == Layout.HASH) {
                 sortHashes(inputs, lengths, sorter, encoder);

@@ -17,7 +17,7 @@ class RunDamageTest {
     private final Random random = new Random(5);
 
     private static RunLimits limits(int wholeShardBytes) {
-        return new RunLimits(1 << 20, 1 << 20, 40, 1000, wholeShardBytes);
+        return new RunLimits(1 << 20, 1 << 20, 40, 1000, wholeShardBytes, 1000);
     }
 
     @ParameterizedTest

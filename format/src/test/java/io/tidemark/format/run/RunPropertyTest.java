@@ -75,7 +75,8 @@ class RunPropertyTest {
                 100 << random.nextInt(10),
                 2 + random.nextInt(2 << random.nextInt(9)),
                 2 + random.nextInt(50),
-                random.nextInt(2000));
+                random.nextInt(2000),
+                200 << random.nextInt(8));
     }
 
     private static Run newRun(RunFixture fixture, Layout layout, KeyShape shape, Random random) {

@@ -22,7 +22,7 @@ class RunSizeTest {
     @ParameterizedTest
     @CsvSource({"SORTED,ONE_VALUE", "HASH,ONE_VALUE", "SORTED,SKEWED", "HASH,INTEGERS", "SORTED,INTEGERS"})
     void rangesAreEvenAlsoWhenOneValueHasAllTheRows(Layout layout, KeyShape shape) {
-        try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 20, 1 << 20, 16, 10_000, 0))) {
+        try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 20, 1 << 20, 16, 10_000, 0, 1000))) {
             List<Run> pieces = Stream.generate(() -> fixture.index(List.of(shape.keys(random, 200)), true))
                     .limit(400)
                     .toList();
@@ -53,7 +53,8 @@ class RunSizeTest {
 
     @Test
     void keysWithALongSharedPrefixStillSplitIntoRanges() {
-        try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(1 << 26, 1 << 20, 4096, 10_000, 0))) {
+        try (RunFixture fixture =
+                new RunFixture(Layout.SORTED, new RunLimits(1 << 26, 1 << 20, 4096, 10_000, 0, 1000))) {
             Supplier<byte[]> key = () -> ("/".repeat(2000) + random.nextInt()).getBytes(StandardCharsets.UTF_8);
             List<Run> pieces = Stream.generate(() -> fixture.index(
                             List.of(Stream.generate(key).limit(600).toList()), true))
@@ -82,7 +83,7 @@ class RunSizeTest {
 
     @Test
     void partsOfAnOverflowingSortAreDeleted() {
-        try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(2000, 1 << 20, 64, 1000, 0))) {
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, new RunLimits(2000, 1 << 20, 64, 1000, 0, 1000))) {
             Run run = fixture.index(List.of(KeyShape.INTEGERS.keys(random, 1000)), false);
             assertThat(fixture.store.list("runs/", 100)).hasSize(1).hasSameSizeAs(run.shards());
         }

@@ -1,0 +1,59 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Buffers;
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.Upload;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers small writes into large ones, and lets the store take each while the caller makes the next. */
+final class WriteBehind implements AutoCloseable {
+    private final Upload upload;
+    private final Scheduler scheduler;
+    private final int writeBytes;
+    private byte[] buffer = {};
+    private int size;
+    private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
+
+    WriteBehind(Upload upload, Scheduler scheduler, int writeBytes) {
+        this.upload = upload;
+        this.scheduler = scheduler;
+        this.writeBytes = writeBytes;
+    }
+
+    void write(byte[] bytes, int length) {
+        if (size > 0 && size + length > writeBytes) {
+            byte[] full = buffer;
+            int fullSize = size;
+            buffer = Buffers.take(writeBytes);
+            size = 0;
+            scheduler.await(writing);
+            writing = scheduler.start(() -> send(full, fullSize));
+        }
+        if (size + length > buffer.length) {
+            byte[] larger = Buffers.take(Math.max(size + length, Math.min(writeBytes, 4 * size)));
+            System.arraycopy(buffer, 0, larger, 0, size);
+            Buffers.giveBack(buffer);
+            buffer = larger;
+        }
+        System.arraycopy(bytes, 0, buffer, size, length);
+        size += length;
+    }
+
+    /** Call it once, after the last write. */
+    void finish() {
+        scheduler.await(writing);
+        send(buffer, size);
+        upload.finish();
+    }
+
+    private void send(byte[] bytes, int length) {
+        upload.write(bytes, 0, length);
+        Buffers.giveBack(bytes);
+    }
+
+    /** Discards an unfinished object, once any write to it has ended. */
+    @Override
+    public void close() {
+        writing = writing.whenComplete((unused, failure) -> upload.close());
+    }
+}
