@@ -115,7 +115,8 @@ public final class HttpTransport implements Transport, AutoCloseable {
             } finally {
                 deadline.cancel(false);
             }
-        } catch (IOException | IllegalStateException | RejectedExecutionException e) {
+        } catch (IOException | IllegalStateException | NullPointerException | RejectedExecutionException e) {
+            // The client throws the unchecked ones when the deadline takes its connection away while it connects.
             if (e instanceof SSLHandshakeException || e instanceof SSLPeerUnverifiedException) {
                 warnOnce(url, e.toString());
             }
