@@ -24,6 +24,7 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a page repeats a row": ("page 2", rows(8, C1, HELD), 200, Promise.DURABLE),
     "a page skips a row": ("page 2", rows(8), 200, Promise.DURABLE),
     "a page is of another instant": ("page 2", rows(9, HELD), 200, Promise.DURABLE),
+    "a table vanishes": ("table", {"error": "not_found"}, 404, Promise.FRESH),
     "the latest is stale": ("prefix", rows(7), 200, Promise.FRESH),
     "another instant is read": ("old lookup", rows(4, A1, B1), 200, Promise.FRESH),
     "the header names another instant": ("lookup", rows(7) | {"header_instant": 6}, 200, Promise.FRESH),
@@ -94,6 +95,12 @@ class JudgeTest(unittest.TestCase):
         sample = Sample()
         del sample.calls["prefix"]
         self.assertFalse(sample.verdict().passed)
+
+    def test_a_dropped_table_must_not_be_found(self) -> None:
+        sample = Sample()
+        sample.add("drop", "drop_table", {}, {})
+        sample.add("ghost", "table", {}, {"instant": 13, "oldest_instant": 6, "sequencer": "s"})
+        self.assertIn(Promise.FRESH, sample.verdict().violations)
 
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
         sample = Sample()

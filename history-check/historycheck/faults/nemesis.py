@@ -11,6 +11,9 @@ from .harm import harm, is_possible
 from .kinds import KINDS, Kind
 from .node import Node
 
+# Lengths and their weights. The longer ones outlast the retention and a lease, and then a store call's time-out.
+_SECONDS = {(1, 5): 84, (9, 14): 13, (22, 28): 3}
+
 
 class Nemesis:
     def __init__(self, cluster: Cluster, folder: Path, seed: int, names: list[str] | None) -> None:
@@ -43,8 +46,7 @@ class Nemesis:
             while claimed & self._stopped:
                 await asyncio.sleep(0.1)
             self._stopped |= claimed
-            # The long ones outlast the retention, a worker's lease and the trimming of the log.
-            seconds = self._random.uniform(9, 14) if self._random.random() < 0.15 else self._random.uniform(1, 5)
+            seconds = self._random.uniform(*self._random.choices(list(_SECONDS), list(_SECONDS.values()))[0])
             start = now()
             async with harm(self._cluster, kind, victims):
                 await asyncio.sleep(min(seconds, max(1, until - start)))

@@ -8,6 +8,7 @@ from .verdict import Promise, Verdict
 _POSSIBLE = {
     "table": {"not_found"},
     "create_table": {"exists"},
+    "drop_table": {"not_found"},
     "commit": {"refused", "expired"},
     "scan": {"expired"},
     "lookup": {"expired", "not_ready", "not_found"},
@@ -22,12 +23,10 @@ _POSSIBLE = {
 
 def judge_errors(definition: Json, calls: list[Call], commits: list[Commit], verdict: Verdict) -> None:
     promise = Promise.HONEST_ERRORS
-    created = min(call.end for call in calls if call.kind == "create_table" and not call.unknown)
     for call in calls:
         if call.status != NO_REPLY:
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
-            lost_table = call.kind == "table" and call.error == "not_found" and call.start > created
-            verdict.require(promise, possible and not lost_table, call, call.reply if not call.ok else "")
+            verdict.require(promise, possible, call, call.reply if not call.ok else "")
 
     uploaded = {call.reply["part"]: call.start for call in calls if call.kind == "upload" and call.ok}
     for commit in commits:

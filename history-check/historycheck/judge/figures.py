@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import pairwise
+from math import inf
 from statistics import median
 
 from ..record import Call, Fault, Json
@@ -34,8 +35,7 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "errors": Counter(call.error or "no reply" for call in calls if not call.ok),
         "builds": Counter(last.reply["state"] for _, last in ends),
         "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
-        "commit_pause_seconds": _pauses(calls, acknowledged, faults),
-    }
+    } | _pauses(calls, acknowledged, faults)
 
 
 def _takeovers(calls: list[Call]) -> int:
@@ -47,19 +47,27 @@ def _takeovers(calls: list[Call]) -> int:
 
 
 def _pauses(calls: list[Call], acknowledged: list[Commit], faults: list[Fault]) -> Json:
-    """From a lone fault on a sequencer until a commit that was first sent after it is acknowledged."""
-    views = [call for call in calls if call.kind == "table" and call.ok]
-    acknowledgements = [(commit.first.start, call) for commit in acknowledged if (call := commit.acknowledgement)]
-    pauses = defaultdict(list)
+    """From a lone fault on a table's sequencer until a commit, and a lookup, first sent after it has succeeded."""
+    views = [call for call in calls if call.kind == "table" and call.ok and "#" not in call.table]
+    successes = {
+        "commit": [(commit.first.start, call) for commit in acknowledged if (call := commit.acknowledgement)],
+        "lookup": [(call.start, call) for call in calls if call.kind == "lookup" and call.ok],
+    }
+    pauses: dict[str, defaultdict[str, list[float]]] = {what: defaultdict(list) for what in successes}
     for fault in faults:
+        others = [other for other in faults if other is not fault and other.end > fault.start]
+        disturbed = min((other.start for other in others), default=inf)
         sequencers = {call.table: call.reply["sequencer"] for call in views if call.end < fault.start}
         for table in (table for table, sequencer in sequencers.items() if [sequencer] == fault.nodes):
-            ends = [call.end for sent, call in acknowledgements if call.table == table and sent > fault.start]
-            if ends and not any(
-                other is not fault and other.start < min(ends) and other.end > fault.start for other in faults
-            ):
-                pauses["kill" if fault.kind.endswith("-disk") else fault.kind].append(min(ends) - fault.start)
-    return {kind: _spread(seconds) for kind, seconds in sorted(pauses.items())}
+            for what, sent_and_call in successes.items():
+                ends = [call.end for sent, call in sent_and_call if call.table == table and sent > fault.start]
+                # One that lasts into the next fault still counts, or the worst pauses would be left out.
+                if ends and disturbed > fault.end:
+                    pauses[what]["kill" if fault.kind.endswith("-disk") else fault.kind].append(min(ends) - fault.start)
+    return {
+        f"{what}_pause_seconds": {kind: _spread(seconds) for kind, seconds in sorted(by_kind.items())}
+        for what, by_kind in pauses.items()
+    }
 
 
 def _spread(values: list[float]) -> Json:

@@ -1,10 +1,13 @@
 """Puts a whole record before every judge, table by table."""
 
+from collections import defaultdict
+
 from ..record import Call, Fault
 from .answers import judge_answers
 from .builds import Build, gather_builds, judge_build
 from .commits import Commit, gather_commits, judge_commits
 from .errors import judge_errors
+from .existence import judge_existence
 from .figures import figures
 from .instants import judge_freshness, judge_retention
 from .order import HighWater
@@ -26,19 +29,24 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
 
     all_commits: list[Commit] = []
     all_builds: list[Build] = []
+    by_table = defaultdict(list)
+    for call in record:
+        by_table[call.table].append(call)
     definitions = {call.table: call.request for call in record if call.kind == "create_table" and not call.unknown}
     for table, definition in definitions.items():
-        calls = [call for call in record if call.table == table]
+        calls = by_table[table]
         commits, builds = gather_commits(calls), gather_builds(calls)
         seen = HighWater((call.reply["instant"], call) for call in calls if call.ok and "instant" in call.reply)
         judge_commits(commits, seen, verdict)
+        judge_existence(calls, verdict)
         judge_freshness(calls, seen, verdict)
         judge_retention(definition, calls, commits, verdict)
         judge_answers(definition, calls, commits, builds, verdict)
         judge_errors(definition, calls, commits, verdict)
         for build in builds:
             judge_build(build, verdict)
-        _judge_recovery(table, calls, verdict)
+        if not any(call.kind == "drop_table" for call in calls):
+            _judge_recovery(table, calls, verdict)
         all_commits += commits
         all_builds += builds
     verdict.figures = figures(record, all_commits, all_builds, faults)

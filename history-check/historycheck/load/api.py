@@ -6,13 +6,14 @@ import threading
 from urllib.parse import urlencode, urlsplit
 
 from ..record import NO_REPLY, Call, Json, Recorder, now
-from .tables import COLUMNS
+from .tables import COLUMNS, public_name
 
 JSON_LINES = "application/x-ndjson"
 
 _ROUTES = {
     "create_table": ("POST", ""),
     "table": ("GET", "/{table}"),
+    "drop_table": ("DELETE", "/{table}"),
     "upload": ("POST", "/{table}/parts"),
     "commit": ("POST", "/{table}/commits"),
     "scan": ("GET", "/{table}/rows"),
@@ -36,7 +37,7 @@ class Api:
 
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
-        path = "/v1/tables" + route.format(table=table, index=note.get("index"))
+        path = "/v1/tables" + route.format(table=public_name(table), index=note.get("index"))
         headers = self._headers | {"Accept": note.get("accept", "application/json")}
         body = None
         if kind == "upload":

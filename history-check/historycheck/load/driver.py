@@ -14,6 +14,7 @@ from .audit import audit
 from .lake import Lake
 from .operator import Builder, Janitor
 from .reader import Reader
+from .recycler import recycle
 from .session import Client, GaveUp, Run, Session
 from .tables import tables
 from .writer import Writer
@@ -27,7 +28,8 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
     recorder = Recorder(folder)
     api = Api(recorder, os.environ.get("TIDEMARK_TOKEN"))
     run = Run(api, servers, Lake(lake) if lake else None, seed, rate, deadline=now() + _PATIENCE_SECONDS)
-    sessions = [Session(run, table) for table in tables(f"history_{seed}")]
+    prefix = f"history_{seed}"
+    sessions = [Session(run, table) for table in tables(prefix)]
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
@@ -40,7 +42,8 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
         run.deadline = float("inf")
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
-        _together(run, [end_load, *(work for builder in builders for work in _clients(builder))])
+        clients = [work for builder in builders for work in _clients(builder)]
+        _together(run, [end_load, partial(recycle, run, prefix), *clients])
         _together(run, (partial(audit, builder) for builder in builders))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))

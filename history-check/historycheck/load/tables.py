@@ -38,7 +38,7 @@ class Table:
 
     def definition(self) -> Json:
         return {
-            "name": self.name,
+            "name": public_name(self.name),
             "columns": [{"name": name, "type": kind} for name, kind in TYPES.items()],
             "key": self.key,
             "retain_seconds": self.retain_seconds,
@@ -76,6 +76,11 @@ class Table:
             if columns == ["postcode"]:
                 choices.append({"is_null": True})
         return random.choice(choices)
+
+
+def public_name(name: str) -> str:
+    """In the record, what follows "#" tells apart the tables that have had one name."""
+    return name.partition("#")[0]
 
 
 def tables(prefix: str) -> list[Table]:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from ..record import Call, Json, Row, now
 from . import parquet
 from .session import Client, Session
-from .tables import COLUMNS
+from .tables import COLUMNS, public_name
 
 
 @dataclass
@@ -108,7 +108,7 @@ class Writer(Client):
         if not self.run.lake:
             return None
         start = now()
-        uri = self.run.lake.put(f"{self.table.name}-{self._unique()}.parquet", parquet.encode(rows))
+        uri = self.run.lake.put(f"{public_name(self.table.name)}-{self._unique()}.parquet", parquet.encode(rows))
         if uri:
             content = {"kind": "rows", "columns": COLUMNS, "rows": rows}
             self.run.api.recorder.add(

@@ -1,0 +1,23 @@
+"""Judges whether a table was there exactly from its creation until its drop."""
+
+from math import inf
+
+from ..record import Call
+from .verdict import Promise, Verdict
+
+
+def judge_existence(calls: list[Call], verdict: Verdict) -> None:
+    creations = [call for call in calls if call.kind == "create_table"]
+    drops = [call for call in calls if call.kind == "drop_table"]
+    created = min(call.end for call in creations if not call.unknown)
+    dropping = min((call.start for call in drops), default=inf)
+    dropped = min((call.end for call in drops if not call.unknown), default=inf)
+    verdict.require(Promise.FRESH, creations[0].error != "exists", creations[0], "found a table that is not there")
+    for call in calls:
+        if call.error == "not_found" and call.kind in ("table", "drop_table"):
+            may_be_absent = call.start < created or call.start > dropping
+            verdict.require(Promise.FRESH, may_be_absent, call, "did not find a table that is there")
+        elif call.ok and call.kind == "table":
+            # A creation whose outcome was unknown may land after the drop.
+            may_be_there = call.start < dropped or creations[0].unknown
+            verdict.require(Promise.FRESH, may_be_there, call, "found a table that was dropped")

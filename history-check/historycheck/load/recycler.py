@@ -1,0 +1,36 @@
+"""Makes, fills, reads and drops a table of one name again and again, to catch a server that remembers the old one."""
+
+import itertools
+
+from ..record import Json
+from .session import Client, Run, Session
+from .tables import Table
+from .writer import Writer
+
+
+def recycle(run: Run, prefix: str) -> None:
+    names = (f"{prefix}_again_{number}" for number in itertools.count())
+    name = next(names)
+    for life in itertools.count():
+        table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
+        owner = Client(Session(run, table), "owner")
+        certain = _is_certain(owner, "create_table", table.definition())
+        Writer(owner.session, f"life{life}", owner.random.choice(run.servers)).preload()
+        for server in run.servers:
+            owner.call("scan", {}, server=server)
+        goes_on = owner.rest(2)
+        certain &= _is_certain(owner, "drop_table", {})
+        # Only some are asked, so that the others learn of the drop from nobody but the system.
+        owner.call("table", {})
+        if not goes_on:
+            return
+        if not certain:
+            name = next(names)
+
+
+def _is_certain(owner: Client, kind: str, request: Json) -> bool:
+    """Makes the change, and returns whether no copy of the request can still be on its way."""
+    if not owner.call(kind, request).unknown:
+        return True
+    owner.insist(kind, request)
+    return False
