@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.Fixtures;
@@ -128,6 +129,15 @@ class StateMachineTest {
         assertFails(new Cleaned(removed - 1, 0, List.of(0L), List.of()), ErrorCode.REFUSED);
         record(new Cleaned(removed, 0, List.of(0L), List.of()));
         assertThat(state.index(index).coverage().debt()).isEmpty();
+    }
+
+    @Test
+    void aFirstImportForgetsEarlierDeletes() {
+        Part delete = new Part(null, commit("unused").parts().getFirst().keys(), Map.of());
+        record(new Committed(new Ledger.Claim("delete", List.of(), List.of()), List.of(delete), false));
+        Part imported = new Part(Fixtures.file("imported"), null, Map.of());
+        record(new Committed(new Ledger.Claim("import", List.of(), List.of()), List.of(imported), true));
+        assertThat(state.tail().commits()).isEmpty();
     }
 
     @Test
