@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one experiment of docs/performance/lookups.md. It needs 32 cores, and 120 GB of memory for "billion".
-# Usage: lookups.sh billion|wide|minio|delay|soak|costs [more flags of the benchmark]
+# Usage: lookups.sh billion|wide|minio|delay|soak|standing|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/dev/shm/tidemark-lookups}
@@ -21,32 +21,42 @@ generate() {
 case $experiment in
   billion)
     generate --rows 1000000000
-    on_cluster lookup --data "$dir/data" --rows 1000000000 --keys-per-second 5000 --postcodes-per-second 2 \
-      --warm-seconds 45 --lookup-seconds 20 --windows keys,keys,keys,uniform,mixed,postcodes,freeze,kill "$@"
+    on_cluster lookup --data "$dir/data" --rows 1000000000 --node-arg=--cache-mib=640 --keys-per-second 5000 \
+      --postcodes-per-second 2 --warm-seconds 45 --lookup-seconds 15 \
+      --windows keys,keys,keys,uniform,postcodes,mixed,freeze,kill
     ;;
   wide)
-    generate --table wide --rows 8000000
-    on_cluster lookup --data "$dir/data" --table wide --rows 8000000 --keys-per-second 5000 --postcodes-per-second 0 \
-      --warm-seconds 45 --lookup-seconds 20 --windows keys,keys,keys "$@"
+    generate --table wide --rows 4000000
+    on_cluster lookup --data "$dir/data" --table wide --rows 4000000 --keys-per-second 5000 --postcodes-per-second 0 \
+      --warm-seconds 36 --lookup-seconds 15 --windows keys,keys
     ;;
   minio)
-    on_cluster lookup --minio --minio-cpus 26-31 --data "$dir/minio" --rows 200000000 --keys-per-second 5000 \
-      --postcodes-per-second 2 --warm-seconds 60 --lookup-seconds 15 --windows keys,keys,uniform,postcodes "$@"
+    on_cluster lookup --minio --minio-cpus 26-31 --rows 100000000 --keys-per-second 2000 --postcodes-per-second 0 \
+      --warm-seconds 45 --lookup-seconds 15 --windows keys,uniform
     ;;
   delay)
-    generate --rows 200000000
-    on_cluster lookup --store-delay --data "$dir/data" --rows 200000000 --keys-per-second 5000 \
-      --postcodes-per-second 0 --warm-seconds 0 --lookup-seconds 20 --windows cold "$@"
+    generate --rows 100000000
+    on_cluster lookup --store-delay --data "$dir/data" --rows 100000000 --keys-per-second 5000 \
+      --postcodes-per-second 0 --warm-seconds 0 --lookup-seconds 20 --windows cold
     ;;
   soak)
-    on_cluster soak --rows 50000000 --rate 60 --rows-per-commit 150 --retain-seconds 5 --hold-seconds 2 \
-      --node-arg=--set=upkeep_millis=2000 --node-arg=--cache-mib=256 --keys-per-second 2000 --postcodes-per-second 0 \
-      --lookup-seconds 18 "$@"
+    "$tidemark" bench soak --dir "$dir" --rows 50000000 --servers 3 --server-heap-mib 1536 --worker-heap-mib 4096 \
+      --server-jvm=-XX:ActiveProcessorCount=4 --rate 60 --rows-per-commit 150 --retain-seconds 5 --hold-seconds 2 \
+      --node-arg=--set=upkeep_millis=2000 --node-arg=--cache-mib=256 --keys-per-second 1000 --postcodes-per-second 0 \
+      --lookup-seconds 18
     ;;
-  costs)
-    TIDEMARK_JAVA_OPTS=-Xmx16g "$tidemark" bench tail --alternatives
-    TIDEMARK_JAVA_OPTS=-Xmx24g "$tidemark" bench tail --commits 20000
-    "$tidemark" bench hot-key --dir "$dir" --node-arg=--set=upkeep_millis=3600000
+  standing)
+    "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 200000000 --server-heap-mib 1536 \
+      --worker-heap-mib 3072 --early-commits 1 --late-commits 1100 --keys-per-second 10 --postcodes-per-second 0.1 \
+      --lookup-seconds 1 "$@"
+    ;;
+  tail)
+    TIDEMARK_JAVA_OPTS=-Xmx8g "$tidemark" bench tail --alternatives
+    TIDEMARK_JAVA_OPTS=-Xmx12g "$tidemark" bench tail --commits 20000
+    ;;
+  hot-key)
+    "$tidemark" bench hot-key --dir "$dir" --server-heap-mib 2048 --worker-heap-mib 2048 \
+      --node-arg=--set=upkeep_millis=3600000
     ;;
   *)
     echo "Unknown experiment '$experiment'" >&2

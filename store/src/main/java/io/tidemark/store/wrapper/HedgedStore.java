@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats a stat or a small read that is slower than nine in ten, and takes the first answer. Each such call changes
+ * Repeats a get, a stat or a small read that is slower than nine in ten, and takes the first answer. Each such call changes
  * threads, so this suits a remote store and not a local folder.
  */
 public final class HedgedStore extends ForwardingStore {
@@ -49,6 +49,12 @@ public final class HedgedStore extends ForwardingStore {
             return own;
         });
         System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
+    }
+
+    /** Nearly all of these ask for the next slot of a log, which every read of the latest instant waits for. */
+    @Override
+    public byte[] get(String location) {
+        return hedge(() -> inner.get(location));
     }
 
     @Override
