@@ -88,7 +88,7 @@ public record MainJob(
         trial.drain(BOTH);
         rig.console()
                 .say(
-                        "Ingest has stopped, and a key of each of its %,d commits was looked up",
+                        "Ingest has stopped, and keys of its %,d commits were looked up",
                         trial.ledger().size());
         List<JsonNode> verified =
                 verify ? rig.scheduler().map(BOTH, BOTH.size(), kind -> verify(trial, kind)) : List.of();

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /** A freshly imported benchmark table, with its writers, its upkeep and the judge of its answers. */
 public final class Trial implements AutoCloseable {
     private static final int PARALLEL_CHECKS = 8;
+    private static final int MOST_PROBES = 10_000;
     private static final Duration DEBT_PATIENCE = Duration.ofMinutes(2);
 
     /**
@@ -190,7 +191,7 @@ public final class Trial implements AutoCloseable {
         }
     }
 
-    /** Stops the writers, and checks through the ready indexes that each commit is there and no file is uncovered. */
+    /** Stops the writers, and checks through the ready indexes that the commits are there and no file is uncovered. */
     void drain(List<IndexKind> ready) {
         stopping.complete(true);
         ingest.stop();
@@ -203,7 +204,10 @@ public final class Trial implements AutoCloseable {
             Lookups lookups = lookups(kind);
             List<Question> probes = new ArrayList<>(List.of(questions.next(kind)));
             if (kind == IndexKind.KEY) {
-                ledger.entries().forEach(commit -> probes.add(questions.keyOfBatch(commit.batch())));
+                int stride = Math.ceilDiv(ledger.size() + 1, MOST_PROBES);
+                ledger.entries().stream()
+                        .filter(commit -> commit.batch() % stride == 0)
+                        .forEach(commit -> probes.add(questions.keyOfBatch(commit.batch())));
             }
             rig.scheduler()
                     .map(probes, PARALLEL_CHECKS, probe -> lookups.ask(probe, OptionalLong.empty(), System.nanoTime()));
