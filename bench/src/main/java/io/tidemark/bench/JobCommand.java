@@ -28,7 +28,8 @@ final class JobCommand extends ScenarioCommand {
     @Option(
             names = "--kill",
             split = ",",
-            description = "worker (at 30%% of the build), sequencer (40%%), workers or all (near 90%%).")
+            description = "worker (at 30%% of the build), sequencer (40%%), rolling (restarts of the servers, 50%%),"
+                    + " workers or all (near 90%%).")
     List<MainJob.Kill> kills = List.of();
 
     @Option(names = "--no-verify", description = "Skip the comparison of both indexes with a full scan.")

@@ -122,6 +122,8 @@ public final class Node implements AutoCloseable {
             stops.push(spool::close);
             Server server = new Server(context, url, imports);
             stops.push(server::close);
+            // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
+            server.openTables();
             server.start();
             metrics.watch(server, url);
             routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());

@@ -9,7 +9,9 @@ import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.core.ErrorCode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Builds indexes side by side, and times them from the request until the last one is ready. */
 final class IndexBuild {
@@ -36,6 +38,8 @@ final class IndexBuild {
     private final List<IndexKind> kinds;
     private final UsageMeter meter;
     private final long startNanos;
+    /** By index. A ready one also counts the files that expired before their turn, which were never sorted. */
+    private final Map<String, Long> rowsSorted = new HashMap<>();
 
     /** @param maxRowsPerSecond for each index; zero for no limit */
     IndexBuild(Trial trial, List<IndexKind> kinds, long maxRowsPerSecond) {
@@ -61,6 +65,10 @@ final class IndexBuild {
         for (JsonNode index : indexes) {
             if (index.path("state").asText().equals("failed")) {
                 throw ErrorCode.INTERNAL.error("The build failed: " + index);
+            }
+            if (List.of("sorting", "merging").contains(index.path("phase").asText())) {
+                rowsSorted.merge(
+                        index.path("name").asText(), index.path("rows_done").asLong(), Math::max);
             }
         }
         return indexes;
@@ -88,6 +96,7 @@ final class IndexBuild {
         Window window = Window.since(startNanos);
         Usage usage = meter.read();
         long rows = sum(indexes, "rows_total");
+        long sorted = rowsSorted.values().stream().mapToLong(count -> count).sum();
         long storedRows = trial.get("").required("stored_rows").asLong() * kinds.size();
         Result result = new Result(
                 kinds,
@@ -96,7 +105,7 @@ final class IndexBuild {
                 Math.round(rows / window.seconds() / trial.rig().cores()),
                 Math.round(rows / usage.coreSeconds()),
                 (double) sum(indexes, "bytes") / Math.max(rows, storedRows),
-                Math.max(0, usage.backfillRows() * 100.0 / rows - 100),
+                Math.max(0, usage.backfillRows() * 100.0 / Math.max(1, sorted) - 100),
                 usage,
                 indexes,
                 window);

@@ -29,6 +29,8 @@ public record MainJob(
     public enum Kill {
         WORKER(0.3),
         SEQUENCER(0.4),
+        /** Not a kill: each server in turn is asked to stop, and is started again. */
+        ROLLING(0.5),
         WORKERS(0.88),
         ALL(0.88);
 
@@ -108,6 +110,7 @@ public record MainJob(
         List<String> nodes = switch (kill) {
             case SEQUENCER -> List.of(trial.sequencer());
             case WORKER -> List.of(faults.workers().getFirst());
+            case ROLLING -> faults.servers();
             case WORKERS -> faults.workers();
             case ALL ->
                 Stream.concat(faults.servers().stream(), faults.workers().stream())
@@ -120,13 +123,18 @@ public record MainJob(
         }
         long before = IndexBuild.sum(status, "rows_done");
         long start = System.nanoTime();
-        faults.kill(nodes);
-        trial.rig()
-                .console()
-                .say("Killed %s at %d%%", nodes, 100 * before / Math.max(1, IndexBuild.sum(status, "rows_total")));
-        trial.idle(OUTAGE);
-        // The job does not wait for a slow start, or the build could pass the next kill meanwhile.
-        faults.beginRestart(nodes);
+        if (kill == Kill.ROLLING) {
+            faults.restartServersInTurn();
+            trial.rig().console().say("Restarted %s one at a time", nodes);
+        } else {
+            faults.kill(nodes);
+            trial.rig()
+                    .console()
+                    .say("Killed %s at %d%%", nodes, 100 * before / Math.max(1, IndexBuild.sum(status, "rows_total")));
+            trial.idle(OUTAGE);
+            // The job does not wait for a slow start, or the build could pass the next kill meanwhile.
+            faults.beginRestart(nodes);
+        }
         long after = IndexBuild.sum(build.status(), "rows_done");
         if (after < before) {
             trial.judge().fault("Killing " + nodes + " set the build back from " + before + " to " + after + " rows");

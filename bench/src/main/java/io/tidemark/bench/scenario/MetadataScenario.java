@@ -55,6 +55,7 @@ public record MetadataScenario(int backlog, Duration window, List<IndexKind> ind
         trial.rig().console().say("Commits: %s, and on an empty table %s", full.call(), empty.call());
         long heap = trial.rig().largestLiveServerHeap();
         double restart = restartFollower(trial, faults);
+        trial.idle(WARM_UP);
         double takeover = killSequencer(trial, faults);
         trial.rig().console().say("Heap %,d bytes, restart %.1f s, takeover %.0f ms", heap, restart, takeover);
         IndexBuild.Result build = new IndexBuild(trial, indexes, 0).awaitReady();

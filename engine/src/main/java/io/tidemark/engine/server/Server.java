@@ -47,12 +47,12 @@ public final class Server implements AutoCloseable {
     public void start() {
         directory.add(host.url());
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
-        host.lifetime()
-                .repeat(
-                        "Finding tables",
-                        DISCOVERY_INTERVAL,
-                        () -> catalog.names()
-                                .forEach(name -> host.lifetime().attempt("Opening table " + name, () -> find(name))));
+        host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, this::openTables);
+    }
+
+    /** Returns when each table's state is loaded, or has failed to load. A large one takes many seconds. */
+    public void openTables() {
+        catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> find(name)));
     }
 
     public TableState createTable(TableDefinition definition) {
