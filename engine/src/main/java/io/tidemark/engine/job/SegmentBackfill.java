@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
 final class SegmentBackfill {
@@ -26,18 +27,22 @@ final class SegmentBackfill {
     /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
     private static final double MERGE_COST = 0.05;
 
-    private record Gap(long fromId, long toId, long rows) {}
+    /** {@code begun} is the run so far of a file that is sorted in steps. */
+    private record Gap(
+            long fromId, long toId, long rows, @Nullable Run begun) {}
 
     private final Term term;
     private final Job job;
     private final IndexSpec index;
     private final Pacer pacer;
+    private final SteppedSort steps;
 
     SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
         this.term = term;
         this.job = job;
         this.index = index;
         this.pacer = pacer;
+        this.steps = new SteppedSort(term, job, index, pacer);
     }
 
     /** Returns once the last record is submitted. */
@@ -53,14 +58,17 @@ final class SegmentBackfill {
         TaskGroup group = new TaskGroup(Lane.BUILD);
         List<CompletableFuture<Run>> sorting = new ArrayList<>();
         for (Gap gap : unsorted(segment, rows)) {
-            pacer.pay(job, gap.rows());
-            sorting.add(job.vital(sort(gap, group).thenApply(run -> {
+            sorting.add(job.vital(sortInTime(segment, gap, group).thenApply(run -> {
                 job.record(new PieceSorted(
                         index.id(), segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), run)));
                 return run;
             })));
         }
-        List<Run> pieces = Stream.concat(segment.pieceRuns().stream(), job.awaitAll(sorting).stream())
+        List<Run> pieces = Stream.concat(
+                        segment.pieces().values().stream()
+                                .filter(piece -> !piece.partial())
+                                .map(Segment.Piece::run),
+                        job.awaitAll(sorting).stream())
                 .toList();
         int ranges = sizes().ranges(rows, pieces.size());
         // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
@@ -80,6 +88,9 @@ final class SegmentBackfill {
         long from = segment.fromId();
         for (Segment.Piece done : segment.pieces().values()) {
             divide(from, done.fromId(), segmentRows, gaps);
+            if (done.partial()) {
+                gaps.add(new Gap(done.fromId(), done.toId(), 0, done.run()));
+            }
             from = done.toId();
         }
         divide(from, segment.toId(), segmentRows, gaps);
@@ -98,17 +109,33 @@ final class SegmentBackfill {
                 .sum();
         BackfillSizes sizes = sizes();
         int mostFiles = Math.max(IndexTasks.FILES_PER_TASK, files.size() / BackfillSizes.MAX_FAN);
+        long mostRowsAtOnce = steps.mostRowsAtOnce();
         long start = fromId;
         for (int next = 0; start < toId; ) {
             List<DataFile> group = Groups.firstOfRows(
                     files.subList(next, files.size()), sizes.pieceRows(segmentRows, rowsLeft), mostFiles);
+            // A file that is sorted in steps has a piece to itself.
+            boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
+            group = stepped
+                    ? group.subList(0, 1)
+                    : group.stream()
+                            .takeWhile(file -> file.rows() <= mostRowsAtOnce)
+                            .toList();
             next += group.size();
             long end = next == files.size() ? toId : files.get(next).id();
             long rows = group.stream().mapToLong(DataFile::rows).sum();
-            gaps.add(new Gap(start, end, rows));
+            gaps.add(new Gap(start, end, rows, stepped ? new Run(new long[0], new int[0], List.of()) : null));
             rowsLeft -= rows;
             start = end;
         }
+    }
+
+    private CompletableFuture<Run> sortInTime(Segment segment, Gap gap, TaskGroup group) {
+        if (gap.begun() instanceof Run begun) {
+            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group);
+        }
+        pacer.pay(job, gap.rows());
+        return sort(gap, group);
     }
 
     /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */

@@ -8,6 +8,7 @@ import io.tidemark.engine.NodeContext;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
     @JsonSubTypes.Type(IndexFiles.class),
+    @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(MergeRange.class),
     @JsonSubTypes.Type(FindSuspects.class),
     @JsonSubTypes.Type(SettleFiles.class),

@@ -36,7 +36,7 @@ final class ExternalSort {
         if (rows > Run.MAX_ROWS) {
             throw new IllegalArgumentException("Cannot index " + rows + " rows in one run");
         }
-        Sorted sorted = sortInParts(layout, files, (int) rows, piece, newLocation);
+        Sorted sorted = sortInParts(layout, files, 0, (int) rows, piece, newLocation);
         if (piece || sorted.inOrder()) {
             return sorted.shards();
         }
@@ -53,11 +53,23 @@ final class ExternalSort {
         return merged;
     }
 
+    /** More shards for a piece that has {@code rowsBefore} rows so far. */
+    List<Shard> extend(Layout layout, int rowsBefore, FileKeys more, Supplier<String> newLocation) {
+        return sortInParts(layout, List.of(more), rowsBefore, rowsBefore + more.rows(), true, newLocation)
+                .shards();
+    }
+
     private Sorted sortInParts(
-            Layout layout, List<FileKeys> files, int rows, boolean piece, Supplier<String> newLocation) {
+            Layout layout,
+            List<FileKeys> files,
+            int firstOrdinal,
+            int rows,
+            boolean piece,
+            Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, piece)) {
             EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
+            writer.startAt(firstOrdinal);
             for (FileKeys file : files) {
                 int before = writer.rows();
                 file.read().accept(writer::add);

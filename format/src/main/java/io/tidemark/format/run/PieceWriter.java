@@ -51,6 +51,11 @@ final class PieceWriter {
         return spills == 1;
     }
 
+    /** Leaves the first ordinals to another writer. Call it before any row is added. */
+    void startAt(int ordinal) {
+        rows = ordinal;
+    }
+
     private void spill() {
         sorter.drainTo(encoder);
         encoder.finish();

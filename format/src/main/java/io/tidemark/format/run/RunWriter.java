@@ -32,4 +32,13 @@ public final class RunWriter {
                 .toList();
         return sort.sort(index.layout(), keys, piece, newLocation);
     }
+
+    /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
+    public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {
+        ExternalSort.FileKeys keys = new ExternalSort.FileKeys(
+                file.location(),
+                to - from,
+                sink -> parquet.open(file).keys(index.columns()).run(from, to, sink));
+        return sort.extend(index.layout(), from, keys, newLocation);
+    }
 }

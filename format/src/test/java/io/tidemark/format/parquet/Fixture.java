@@ -154,7 +154,7 @@ final class Fixture {
         return value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
     }
 
-    private static List<String> hex(KeyBatch batch) {
+    static List<String> hex(KeyBatch batch) {
         return IntStream.range(0, batch.count())
                 .mapToObj(i -> HexFormat.of().formatHex(batch.bytes(), batch.offsets()[i], batch.offsets()[i + 1]))
                 .toList();

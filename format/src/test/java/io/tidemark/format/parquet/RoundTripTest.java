@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -65,6 +66,28 @@ class RoundTripTest {
         Fixture.assertRows(
                 reader.fetch(columns, new int[] {0, 0, 699}), List.of(rows.get(0), rows.get(0), rows.get(699)));
         assertThat(Fixture.keys(reader, columns.subList(0, 1))).hasSize(700).isSorted();
+    }
+
+    @Test
+    void aStretchOfKeysMayStartAndEndAnywhere(@TempDir Path folder) throws IOException {
+        fixture.writeForeign(
+                folder.resolve("groups"),
+                "required binary id (STRING);",
+                options -> options.withRowGroupRowCountLimit(5000),
+                15_000,
+                (row, i) -> row.add("id", "key " + i));
+        Schema schema = fixture.schemaOf("groups");
+        ParquetReader reader = fixture.files.open(fixture.files.inspect("groups", schema));
+        List<String> all = Fixture.keys(reader, schema.columns());
+
+        int[] bounds = {0, 1, 4096, 4999, 5000, 5001, 10_000, 14_999, 15_000};
+        for (int from : bounds) {
+            for (int to : Arrays.stream(bounds).filter(bound -> bound >= from).toArray()) {
+                List<String> keys = new ArrayList<>();
+                reader.keys(schema.columns()).run(from, to, batch -> keys.addAll(Fixture.hex(batch)));
+                assertThat(keys).isEqualTo(all.subList(from, to));
+            }
+        }
     }
 
     @Test

@@ -53,8 +53,10 @@ final class RecordPaths {
             case IndexFailed _ -> world.reach(RarePath.INDEX_ABORTED);
             case IndexDropped _ -> world.reach(RarePath.INDEX_DROPPED);
             case BackfillDivided divided -> world.reachIf(!divided.laterStarts().isEmpty(), RarePath.SEVERAL_SEGMENTS);
-            case PieceSorted sorted ->
+            case PieceSorted sorted -> {
                 world.reachIf(sorted.piece().fromId() > sorted.segment(), RarePath.SEVERAL_PIECES);
+                world.reachIf(sorted.piece().partial(), RarePath.FILE_SORTED_IN_STEPS);
+            }
             case RangeMerged merged -> world.reachIf(merged.range() > 0, RarePath.SEVERAL_RANGES);
             case SegmentReset _ -> world.reach(RarePath.SEGMENT_SORTED_AGAIN);
             case FilesCovered covered -> {

@@ -14,10 +14,9 @@ public record PieceSorted(long index, long segment, Segment.Piece piece) impleme
 
     @Override
     public void apply(Draft draft) {
-        Segment grown = Checks.segment(draft.before, index, segment).plus(piece);
-        draft.updateIndex(
-                index,
-                building -> building.with(
-                        building.backfill().with(grown, piece.run().rows(), 0)));
+        Segment before = Checks.segment(draft.before, index, segment);
+        Segment.Piece replaced = before.pieces().get(piece.fromId());
+        long rows = piece.run().rows() - (replaced == null ? 0 : replaced.run().rows());
+        draft.updateIndex(index, building -> building.with(building.backfill().with(before.plus(piece), rows, 0)));
     }
 }

@@ -22,8 +22,23 @@ public record Segment(
         TreePMap<Long, Piece> pieces,
         @Nullable Cuts cuts,
         TreePMap<Integer, List<Shard>> ranges) {
-    /** Covers the files from one id up to another that were retained when it was sorted. */
-    public record Piece(long fromId, long toId, Run run) {}
+    /**
+     * Covers the files from one id up to another that were retained when it was sorted.
+     *
+     * @param partial it has one file, and only the first rows of that; a longer piece will replace it
+     */
+    public record Piece(long fromId, long toId, Run run, boolean partial) {
+        public Piece(long fromId, long toId, Run run) {
+            this(fromId, toId, run, false);
+        }
+
+        private boolean givesWayTo(Piece next) {
+            return partial
+                    && fromId == next.fromId
+                    && toId == next.toId
+                    && (!next.partial || run.rows() < next.run.rows());
+        }
+    }
 
     /** The instant tells these cuts from those of an attempt that was reset. */
     public record Cuts(long instant, List<Cut> points) {}
@@ -44,16 +59,19 @@ public record Segment(
         return new Segment(fromId, toId, pieces, cuts, ranges.plus(range, shards));
     }
 
-    /** Whether the piece lies in this segment and overlaps no other. */
+    /** Whether the piece lies in this segment and overlaps no other, except a shorter start of itself. */
     public boolean hasRoomFor(Piece piece) {
         Map.Entry<Long, Piece> before = pieces.lowerEntry(piece.toId());
         return fromId <= piece.fromId()
                 && piece.toId() <= toId
-                && (before == null || before.getValue().toId() <= piece.fromId());
+                && (before == null
+                        || before.getValue().toId() <= piece.fromId()
+                        || before.getValue().givesWayTo(piece));
     }
 
     public boolean sorted() {
         return pieces.values().stream()
+                        .filter(piece -> !piece.partial())
                         .mapToLong(piece -> piece.toId() - piece.fromId())
                         .sum()
                 == toId - fromId;

@@ -39,6 +39,16 @@ final class GroupScan {
     }
 
     /** The streams of the group before are spoilt. */
+    /** Passes over the groups that end before a row, and returns how many rows they have. Call it before any read. */
+    int skipTo(int row) {
+        List<Group> groups = file.footer().groups();
+        int skipped = 0;
+        while (nextGroup < groups.size() && skipped + groups.get(nextGroup).rows() <= row) {
+            skipped += groups.get(nextGroup++).rows();
+        }
+        return skipped;
+    }
+
     OpenGroup next() {
         if (loaded.isEmpty()) {
             loadAhead();
