@@ -31,6 +31,7 @@ class LocalClusterTest {
             for (LocalNode node : cluster.nodes()) {
                 assertThat(new Api(node.url()).get("/v1/stats").ok().get("pid").asLong())
                         .isEqualTo(node.pid());
+                assertThat(Path.of(node.dir())).isDirectory();
             }
             LocalNode first = cluster.servers().getFirst();
             Api table = new Api(first.url()).createTable("t", "", "n int");

@@ -71,6 +71,32 @@ class TablesTest {
     }
 
     @Test
+    void takesAWholeNumberInAnySpelling() {
+        assertThat(first.createTable("whole", "'retain_seconds': 60.0", "n int")
+                        .get("")
+                        .ok()
+                        .get("retain_seconds")
+                        .asInt())
+                .isEqualTo(60);
+        first.table("whole").post("/clean", "{'retain_seconds': 0.5}").invalid();
+    }
+
+    @Test
+    void errorsSpeakOfTheUsersInputAlone() {
+        Api table = keyed("plain");
+        table.write("id,n\na,1\n");
+        byte[] rows = table.with("Accept", Api.PARQUET).get("/rows").response().body();
+
+        assertThat(table.upload("deletes", Api.PARQUET, rows).invalid())
+                .startsWith("Invalid Parquet: it has the unknown column 'n'. Expected id.");
+        assertThat(table.importFiles(cluster.lake()).invalid()).contains("it is a folder");
+        assertThat(table.post("/commits", "{'parts': [").invalid()).endsWith("expected close marker for Array");
+        assertThat(table.upload("rows", "application/x-ndjson", "{\"id\": \"a\"]".getBytes(StandardCharsets.UTF_8))
+                        .invalid())
+                .endsWith("expected '}'");
+    }
+
+    @Test
     void refusesBadDefinitions() {
         String column = "'columns': [{'name': 'a', 'type': 'int'}]";
         assertThat(first.post("/v1/tables", "{'name': 'x', 'keys': ['a'], " + column + "}")

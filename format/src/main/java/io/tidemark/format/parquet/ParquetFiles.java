@@ -11,6 +11,7 @@ import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Types;
@@ -18,6 +19,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 
 /** Inspects and opens the Parquet files of a store. */
@@ -44,8 +46,9 @@ public final class ParquetFiles {
             if (!extra.isEmpty()) {
                 throw new DamagedObjectException(
                         location,
-                        "the table has no column '" + String.join("', '", extra)
-                                + "'. Add it to the table, or write the file without it.");
+                        "it has the unknown column '" + String.join("', '", extra) + "'. Expected "
+                                + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))
+                                + ". Write the file without it, or add a new column to the table first.");
             }
             return withQuirk(file, schema);
         });
@@ -102,6 +105,9 @@ public final class ParquetFiles {
     }
 
     private Inspected inspectForeign(String location, Binding binding) {
+        if (location.endsWith("/")) {
+            throw new DamagedObjectException(location, "it is a folder. Name the files in it.");
+        }
         ObjectInfo info = store.stat(location).orElseThrow(() -> new MissingObjectException(location));
         return inspect(new StoredFile(store, location, info.etag()), info.size(), binding);
     }

@@ -42,7 +42,7 @@ final class JsonLines<T> extends Lookahead<T> {
             }
             return token == null ? null : item.read(json);
         } catch (JsonProcessingException e) {
-            throw InputErrors.atLine(json.currentLocation().getLineNr(), "Invalid JSON. " + e.getOriginalMessage());
+            throw InputErrors.atLine(json.currentLocation().getLineNr(), "Invalid JSON. " + JsonErrors.describe(e));
         } catch (TidemarkException e) {
             throw e.code() == ErrorCode.INVALID
                     ? InputErrors.atLine(json.currentTokenLocation().getLineNr(), e.getMessage())

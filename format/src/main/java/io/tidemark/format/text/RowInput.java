@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -54,11 +55,15 @@ public final class RowInput {
         };
     }
 
+    /** The location is left out of errors, since it is often that of a scratch copy. */
     private static <T> T blamingInput(Supplier<T> read) {
         try {
             return read.get();
-        } catch (DamagedObjectException e) {
-            throw ErrorCode.INVALID.error("Invalid Parquet: " + e.problem(), e);
+        } catch (TidemarkException e) {
+            if ((e instanceof DamagedObjectException ? e : e.getCause()) instanceof DamagedObjectException flaw) {
+                throw ErrorCode.INVALID.error("Invalid Parquet: " + flaw.problem(), e);
+            }
+            throw e;
         }
     }
 

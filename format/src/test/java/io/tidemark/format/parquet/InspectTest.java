@@ -101,7 +101,7 @@ class InspectTest {
                 "required int64 id; optional binary note (STRING); required int32 cents (DECIMAL(5,2));",
                 row -> row.append("id", 1L << 40).append("cents", 150));
 
-        assertRefused("the table has no column 'note'", "id long", "cents decimal(5,2)");
+        assertRefused("unknown column 'note'. Expected id, cents", "id long", "cents decimal(5,2)");
         assertRefused("column 'id' is long in the file, but string in the table", "id string");
         assertRefused("column 'id' is long in the file, but list<long>", "id list<long>");
         assertRefused("column 'id' has a value that does not fit int", "id int");

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.text.JsonErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 import org.apache.iceberg.util.JsonUtil;
@@ -22,7 +23,7 @@ public final class Json {
         try {
             return JsonUtil.mapper().readTree(text);
         } catch (JsonProcessingException e) {
-            throw ErrorCode.INVALID.error("Invalid JSON: " + e.getOriginalMessage(), e);
+            throw ErrorCode.INVALID.error("Invalid JSON: " + JsonErrors.describe(e), e);
         }
     }
 

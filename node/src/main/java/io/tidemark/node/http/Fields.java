@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** The fields of one JSON object in a request. Nothing is coerced, and null means absent. */
+/** The fields of one JSON object in a request. Nothing is coerced, except that 1000.0 is an integer, and null means absent. */
 public final class Fields {
     private static final int MAX_QUOTED_CHARS = 80;
 
@@ -47,7 +47,9 @@ public final class Fields {
     public Optional<Long> integer(String name, long least) {
         return checked(
                         name,
-                        value -> value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= least,
+                        value -> value.canConvertToExactIntegral()
+                                && value.canConvertToLong()
+                                && value.longValue() >= least,
                         "an integer of at least " + least)
                 .map(JsonNode::longValue);
     }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.text.JsonErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -47,7 +48,7 @@ public final class Json {
             JsonNode parsed = MAPPER.readTree(body);
             return parsed.isMissingNode() ? object() : parsed;
         } catch (IOException | NumberFormatException e) {
-            String problem = e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
+            String problem = e instanceof JsonProcessingException json ? JsonErrors.describe(json) : e.getMessage();
             throw ErrorCode.INVALID.error("Invalid JSON in the request's body: " + problem, e);
         }
     }

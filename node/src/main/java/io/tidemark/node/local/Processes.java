@@ -40,6 +40,7 @@ final class Processes {
             command.addFirst(SETSID.toString());
         }
         Files.createDirectories(log.getParent());
+        Files.createDirectories(Path.of(node.dir()));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
