@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.ExitCode;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +102,20 @@ class CommandsTest {
         shell.ok("table drop imported --yes");
         assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other");
         assertThat(folder.resolve("lake/may 1/deep/a.parquet")).exists();
+    }
+
+    @Test
+    void buildingTheKeysIndexWarnsOfImportedDuplicates() throws IOException {
+        load("original");
+        Files.createDirectories(folder.resolve("lake/copies"));
+        shell.ok("scan original -o lake/copies/a.parquet");
+        shell.ok("scan original -o lake/copies/b.parquet");
+        shell.ok("import copies lake/copies --key id");
+
+        assertThat(shell.ok("index create copies id").err())
+                .containsAnyOf("4 rows with the key of another", "still being counted");
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> shell.ok("index status copies id").out().matches("(?s).*Duplicate keys +4\\n.*"));
     }
 
     @Test

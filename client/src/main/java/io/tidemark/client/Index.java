@@ -47,10 +47,19 @@ public final class Index {
                 throw ErrorCode.NOT_READY.error(
                         "The build of index '" + status.name() + "' failed: " + status.reason());
             }
-            // Polling adds about 2% to the wait.
-            Duration pause = FIRST_POLL.plus(scheduler.since(start).dividedBy(50));
-            scheduler.sleep(pause.compareTo(LAST_POLL) < 0 ? pause : LAST_POLL);
+            pause(start);
         }
+    }
+
+    /** Returns the status once a ready record-key index has counted its duplicates, or when the time is up. */
+    public IndexStatus awaitDuplicateKeys(Duration patience) {
+        long start = scheduler.nanoTime();
+        IndexStatus status = status();
+        while (status.duplicateKeys() == null && scheduler.since(start).compareTo(patience) < 0) {
+            pause(start);
+            status = status();
+        }
+        return status;
     }
 
     /** Changes a running build's rate limit; null removes it. */
@@ -94,6 +103,12 @@ public final class Index {
         return Json.as(
                 Count.class,
                 servers.json(lookupCall(match.json().put("count", true).setAll(read.json()))));
+    }
+
+    /** Polling adds about 2% to the wait. */
+    private void pause(long startNanos) {
+        Duration pause = FIRST_POLL.plus(scheduler.since(startNanos).dividedBy(50));
+        scheduler.sleep(pause.compareTo(LAST_POLL) < 0 ? pause : LAST_POLL);
     }
 
     private Call lookupCall(JsonNode body) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason why it failed
  * @param debtFiles files that no run covers yet; lookups read them directly
+ * @param duplicateKeys rows of a first import that repeat a key; a record-key index counts them after it is ready
  */
 public record IndexStatus(
         String name,
@@ -26,7 +27,8 @@ public record IndexStatus(
         LockTimes lockMs,
         long debtFiles,
         long runs,
-        long bytes) {
+        long bytes,
+        @Nullable Long duplicateKeys) {
     public enum State {
         BUILDING,
         READY,

@@ -9,8 +9,10 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.run.Layout;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +27,8 @@ import picocli.CommandLine.Parameters;
             "  tidemark index create parcels id --max-rows-per-second 100000"
         })
 final class CreateIndex extends TableBoundCommand {
+    private static final Duration COUNTING_PATIENCE = Duration.ofSeconds(2);
+
     @Parameters(
             index = "1",
             arity = "1",
@@ -65,15 +69,33 @@ final class CreateIndex extends TableBoundCommand {
             return;
         }
         IndexStatus ready = ProgressBar.watch(index, terminal());
+        double seconds = (System.nanoTime() - start) / 1e9;
+        boolean onKey = Set.copyOf(columns).equals(Set.copyOf(table.info().key()));
+        IndexStatus counted = onKey ? index.awaitDuplicateKeys(COUNTING_PATIENCE) : ready;
         report(
-                ready,
+                counted,
                 String.format(
                         Locale.ROOT,
                         "Index %s is ready after %.1f s: %s, %s. Try: tidemark lookup %s VALUE",
                         chosen,
-                        (System.nanoTime() - start) / 1e9,
+                        seconds,
                         Words.count(ready.rowsTotal(), "row"),
                         Words.bytes(ready.bytes()),
                         names));
+        if (onKey) {
+            tellDuplicates(counted.duplicateKeys(), names);
+        }
+    }
+
+    private void tellDuplicates(@Nullable Long duplicates, String names) {
+        if (duplicates == null) {
+            terminal().err().println("Duplicate keys are still being counted. See: tidemark index status " + names);
+        } else if (duplicates > 0) {
+            terminal()
+                    .err()
+                    .println("Warning: the first import has " + Words.count(duplicates, "row")
+                            + " with the key of another. They stay until that key is written again. For examples: tidemark index verify "
+                            + names);
+        }
     }
 }

@@ -43,6 +43,7 @@ final class ShowIndex extends IndexBoundCommand {
             line.accept("Final lock (ms)", status.lockMs().finalCheck());
             line.accept("Size", Words.bytes(status.bytes()) + " in " + Words.count(status.runs(), "run"));
             line.accept("Debt", Words.count(status.debtFiles(), "file"));
+            line.accept("Duplicate keys", status.duplicateKeys());
             table.flush();
         });
     }

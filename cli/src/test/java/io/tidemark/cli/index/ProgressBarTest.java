@@ -53,6 +53,7 @@ class ProgressBarTest {
                 new IndexStatus.LockTimes(1.0, null),
                 0,
                 0,
-                0);
+                0,
+                null);
     }
 }

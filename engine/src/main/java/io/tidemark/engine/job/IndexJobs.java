@@ -50,7 +50,16 @@ public final class IndexJobs {
         DebtPayer debt = new DebtPayer(term, index.spec());
         Jobs jobs = new Jobs(index.spec(), new Build(term, index.spec(), debt), new RunUpkeep(term, index.spec()));
         String subject = " index " + index.name() + " of table " + term.state().name();
-        term.lifetime().repeatWhile(() -> is(id, Index::building), "Building" + subject, INTERVAL, jobs.build()::run);
+        DuplicateReport duplicates = new DuplicateReport(term, id);
+        term.lifetime()
+                .repeatWhile(() -> is(id, Index::building) || duplicates.due(), "Building" + subject, INTERVAL, () -> {
+                    if (is(id, Index::building)) {
+                        jobs.build().run();
+                    }
+                    if (duplicates.due()) {
+                        duplicates.step();
+                    }
+                });
         term.lifetime()
                 .repeatWhile(
                         () -> is(id, Index::maintained),

@@ -1,23 +1,25 @@
 package io.tidemark.engine.read;
 
+import io.tidemark.engine.live.Readers;
 import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.key.KeyRange;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Counts live rows that share a record key. Equal hashes point them out, and their real keys decide. */
 final class DuplicateKeys {
@@ -26,8 +28,9 @@ final class DuplicateKeys {
 
     private static final int MAX_EXAMPLES = 5;
     private static final int ROWS_PER_FETCH = 1 << 14;
+    private static final int PARALLEL_READS = 8;
 
-    /** The live entries of one key range, so all those of any one key. */
+    /** The entries of one key range, so all those of any one key. */
     static final class Entries {
         private long[] hashes = new long[16];
         private long[] addresses = new long[16];
@@ -42,8 +45,8 @@ final class DuplicateKeys {
             addresses[count++] = address;
         }
 
-        /** The addresses of each hash that occurs more than once. */
-        private Collection<List<Long>> sharingAHash() {
+        /** The addresses of each hash that several live entries have. Only those with a repeated hash are tested. */
+        List<List<Long>> sharingAHash(LongPredicate live) {
             long[] sorted = Arrays.copyOf(hashes, count);
             Arrays.sort(sorted);
             long[] repeated = IntStream.range(1, count)
@@ -52,35 +55,34 @@ final class DuplicateKeys {
                     .toArray();
             Map<Long, List<Long>> groups = new TreeMap<>();
             for (int i = 0; i < count; i++) {
-                if (Arrays.binarySearch(repeated, hashes[i]) >= 0) {
+                if (Arrays.binarySearch(repeated, hashes[i]) >= 0 && live.test(addresses[i])) {
                     groups.computeIfAbsent(hashes[i], hash -> new ArrayList<>()).add(addresses[i]);
                 }
             }
-            return groups.values();
+            return groups.values().stream().filter(group -> group.size() > 1).toList();
         }
     }
 
     private final List<Column> keyColumns;
-    private final RowFetcher fetcher;
+    private final Readers readers;
     private final AtomicLong found = new AtomicLong();
     private final Set<String> examples = new TreeSet<>();
 
-    DuplicateKeys(TableView view, IndexSpec index) {
-        this.keyColumns = index.columns();
-        KeyRanges everything = new KeyRanges(List.of(new KeyRange(new byte[0], null)));
-        this.fetcher = new RowFetcher(view, index, everything, keyColumns, new ReadTrace(false));
+    DuplicateKeys(Readers readers, List<Column> keyColumns) {
+        this.readers = readers;
+        this.keyColumns = keyColumns;
     }
 
-    void check(Entries entries) {
+    void check(TableState state, List<List<Long>> sharingAHash) {
         List<Long> batch = new ArrayList<>();
-        for (List<Long> group : entries.sharingAHash()) {
+        for (List<Long> group : sharingAHash) {
             batch.addAll(group);
             if (batch.size() >= ROWS_PER_FETCH) {
-                compareKeys(batch);
+                compareKeys(state, batch);
                 batch.clear();
             }
         }
-        compareKeys(batch);
+        compareKeys(state, batch);
     }
 
     long count() {
@@ -91,22 +93,36 @@ final class DuplicateKeys {
         return List.copyOf(examples);
     }
 
-    private void compareKeys(List<Long> addresses) {
+    private void compareKeys(TableState state, List<Long> addresses) {
         if (found.get() >= MAX_COUNTED) {
             return;
         }
         KeyEncoder encoder = new KeyEncoder(keyColumns);
         Set<String> seen = new HashSet<>();
-        for (Row row : fetcher.fetch(addresses.stream()
-                .mapToLong(Long::longValue)
-                .sorted()
-                .distinct()
-                .toArray())) {
-            if (!seen.add(HexFormat.of().formatHex(encoder.encode(row.values())))) {
+        for (Object[] key : fetchKeys(state, addresses)) {
+            if (!seen.add(HexFormat.of().formatHex(encoder.encode(key)))) {
                 found.incrementAndGet();
-                remember(row.values());
+                remember(key);
             }
         }
+    }
+
+    private List<Object[]> fetchKeys(TableState state, List<Long> addresses) {
+        Map<Long, RoaringBitmap> byFile = new TreeMap<>();
+        addresses.forEach(address -> byFile.computeIfAbsent(Address.fileId(address), _ -> new RoaringBitmap())
+                .add(Address.position(address)));
+        return readers
+                .scheduler()
+                .map(
+                        List.copyOf(byFile.entrySet()),
+                        PARALLEL_READS,
+                        rows -> readers.parquet()
+                                .open(Objects.requireNonNull(state.file(rows.getKey()))
+                                        .source())
+                                .fetch(keyColumns, rows.getValue().toArray()))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private synchronized void remember(Object[] key) {

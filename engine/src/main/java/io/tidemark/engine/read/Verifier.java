@@ -3,16 +3,12 @@ package io.tidemark.engine.read;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.format.key.KeyHash;
-import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
-import io.tidemark.format.run.Shard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
@@ -28,12 +24,7 @@ final class Verifier {
     /** Checking a group against the tail reads from nearly every commit in it, so groups are large. */
     private static final int FILES_PER_GROUP = 128;
 
-    private static final long ENTRIES_PER_RANGE = 1 << 20;
     private static final int MAX_FILES_NAMED = 20;
-
-    private record Range(Cut from, @Nullable Cut to) {}
-
-    private record Sample(Cut key, long entries) {}
 
     private final TableView view;
     private final Index index;
@@ -50,9 +41,9 @@ final class Verifier {
         this.files = view.filesFrom(0).toList();
         this.inData = new Fingerprints(files.size());
         this.inIndex = new Fingerprints(files.size());
-        boolean onRecordKey = new HashSet<>(index.spec().columns())
-                .equals(new HashSet<>(view.state().schema().keyColumns()));
-        this.duplicates = onRecordKey ? new DuplicateKeys(view, index.spec()) : null;
+        this.duplicates = view.state().schema().isKey(index.spec().columns())
+                ? new DuplicateKeys(view.readers(), index.spec().columns())
+                : null;
         this.dead = new RoaringBitmap[files.size()];
     }
 
@@ -70,7 +61,7 @@ final class Verifier {
                 .map(stored -> numberedBy(ids, stored.run()))
                 .filter(run -> run.coveredRows().findAny().isPresent())
                 .toList();
-        scheduler.map(ranges(runs), PARALLELISM, range -> readIndex(runs, range));
+        scheduler.map(EntryRange.divide(runs), PARALLELISM, range -> readIndex(runs, range));
         return compare();
     }
 
@@ -102,32 +93,7 @@ final class Verifier {
         return new Run(places, run.fileRows(), run.shards());
     }
 
-    /** Ranges of whole keys with about equally many entries. */
-    private static List<Range> ranges(List<Run> runs) {
-        List<Sample> samples = new ArrayList<>();
-        for (Shard shard : runs.stream().flatMap(run -> run.shards().stream()).toList()) {
-            shard.samples()
-                    .forEach(cut -> samples.add(new Sample(
-                            new Cut(cut.key(), 0),
-                            shard.entries() / shard.samples().size())));
-        }
-        samples.sort(Comparator.comparing(Sample::key));
-        List<Range> ranges = new ArrayList<>();
-        Cut from = new Cut(new byte[0], 0);
-        long entries = 0;
-        for (Sample sample : samples) {
-            if (entries >= ENTRIES_PER_RANGE && sample.key().compareTo(from) > 0) {
-                ranges.add(new Range(from, sample.key()));
-                from = sample.key();
-                entries = 0;
-            }
-            entries += sample.entries();
-        }
-        ranges.add(new Range(from, null));
-        return ranges;
-    }
-
-    private Range readIndex(List<Run> runs, Range range) {
+    private EntryRange readIndex(List<Run> runs, EntryRange range) {
         Fingerprints found = new Fingerprints(files.size());
         DuplicateKeys.Entries live = new DuplicateKeys.Entries();
         for (Run run : runs) {
@@ -142,7 +108,7 @@ final class Verifier {
         }
         inIndex.addAll(found, 0);
         if (duplicates != null) {
-            duplicates.check(live);
+            duplicates.check(view.state(), live.sharingAHash(_ -> true));
         }
         return range;
     }

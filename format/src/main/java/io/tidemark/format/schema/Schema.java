@@ -1,6 +1,7 @@
 package io.tidemark.format.schema;
 
 import io.tidemark.core.ErrorCode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -41,5 +42,10 @@ public record Schema(List<Column> columns, List<Integer> key, int reservedIds) {
                 .findFirst()
                 .orElseThrow(() -> ErrorCode.INVALID.error("Unknown column '" + name + "'. The table has "
                         + columns.stream().map(Column::name).collect(Collectors.joining(", "))));
+    }
+
+    /** Whether these are the record key's columns, in any order. */
+    public boolean isKey(List<Column> some) {
+        return new HashSet<>(some).equals(new HashSet<>(keyColumns()));
     }
 }

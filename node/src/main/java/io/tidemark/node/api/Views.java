@@ -68,6 +68,7 @@ final class Views {
                         "plan_time",
                         Instant.ofEpochMilli(index.plan().timeMillis()).toString())
                 .put("ready_instant", index.ready() ? index.outcome() : null)
+                .put("duplicate_keys", index.duplicateKeys())
                 .put("debt_files", index.coverage().debt().size())
                 .put("runs", runs.size())
                 .put("bytes", runs.stream().mapToLong(run -> run.run().bytes()).sum())

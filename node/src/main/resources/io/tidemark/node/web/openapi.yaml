@@ -585,6 +585,7 @@ components:
         plan_instant: {$ref: "#/components/schemas/Long"}
         plan_time: {type: string, format: date-time}
         ready_instant: {type: [integer, "null"], format: int64}
+        duplicate_keys: {type: [integer, "null"], format: int64}
         debt_files: {$ref: "#/components/schemas/Long"}
         runs: {$ref: "#/components/schemas/Long"}
         bytes: {$ref: "#/components/schemas/Long"}

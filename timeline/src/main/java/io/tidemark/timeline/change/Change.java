@@ -28,6 +28,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = IndexFailed.class, name = "index-failed"),
     @JsonSubTypes.Type(value = IndexDropped.class, name = "index-dropped"),
     @JsonSubTypes.Type(value = LockTimed.class, name = "lock-timed"),
+    @JsonSubTypes.Type(value = DuplicatesCounted.class, name = "duplicates-counted"),
     @JsonSubTypes.Type(value = BackfillDivided.class, name = "backfill-divided"),
     @JsonSubTypes.Type(value = PieceSorted.class, name = "piece-sorted"),
     @JsonSubTypes.Type(value = SegmentCut.class, name = "segment-cut"),

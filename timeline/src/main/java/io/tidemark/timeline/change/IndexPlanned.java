@@ -54,8 +54,8 @@ public record IndexPlanned(
     public void apply(Draft draft) {
         Schema schema = draft.header.schema();
         List<Column> indexed = columns.stream().map(schema::column).toList();
-        boolean onRecordKey = new HashSet<>(indexed).equals(new HashSet<>(schema.keyColumns()));
-        Layout chosen = Objects.requireNonNullElse(layout, onRecordKey ? Layout.HASH : Layout.SORTED);
+
+        Layout chosen = Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
         IndexPlan plan = new IndexPlan(
                 name,
                 new IndexSpec(draft.instant, chosen, indexed),

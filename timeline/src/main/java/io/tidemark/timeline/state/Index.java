@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome the instant at which it became ready or failed; 0 while it is building
  * @param reason why it failed
  * @param maxRowsPerSecond 0 for no limit
+ * @param duplicateKeys of a record-key index, once they have been counted
  */
 public record Index(
         IndexPlan plan,
@@ -18,7 +19,8 @@ public record Index(
         long maxRowsPerSecond,
         LockTimes lockTimes,
         Backfill backfill,
-        Coverage coverage) {
+        Coverage coverage,
+        @Nullable Long duplicateKeys) {
     public enum Status {
         BUILDING,
         READY,
@@ -38,7 +40,8 @@ public record Index(
                 maxRowsPerSecond,
                 new LockTimes(null, null),
                 Backfill.UNDIVIDED,
-                Coverage.EMPTY);
+                Coverage.EMPTY,
+                null);
     }
 
     public long id() {
@@ -87,27 +90,40 @@ public record Index(
     }
 
     public Index with(Coverage changed) {
-        return new Index(plan, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, changed);
+        return new Index(plan, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, changed, duplicateKeys);
     }
 
     public Index with(Backfill changed) {
-        return new Index(plan, status, outcome, reason, maxRowsPerSecond, lockTimes, changed, coverage);
+        return new Index(plan, status, outcome, reason, maxRowsPerSecond, lockTimes, changed, coverage, duplicateKeys);
     }
 
     public Index with(LockTimes changed) {
-        return new Index(plan, status, outcome, reason, maxRowsPerSecond, changed, backfill, coverage);
+        return new Index(plan, status, outcome, reason, maxRowsPerSecond, changed, backfill, coverage, duplicateKeys);
     }
 
     public Index limitedTo(long rate) {
-        return new Index(plan, status, outcome, reason, rate, lockTimes, backfill, coverage);
+        return new Index(plan, status, outcome, reason, rate, lockTimes, backfill, coverage, duplicateKeys);
+    }
+
+    public Index withDuplicateKeys(long count) {
+        return new Index(plan, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, coverage, count);
     }
 
     public Index readyAt(long instant) {
-        return new Index(plan, Status.READY, instant, null, maxRowsPerSecond, lockTimes, backfill, coverage);
+        return new Index(
+                plan, Status.READY, instant, null, maxRowsPerSecond, lockTimes, backfill, coverage, duplicateKeys);
     }
 
     public Index failedAt(long instant, String why) {
         return new Index(
-                plan, Status.FAILED, instant, why, maxRowsPerSecond, lockTimes, backfill.abandoned(), Coverage.EMPTY);
+                plan,
+                Status.FAILED,
+                instant,
+                why,
+                maxRowsPerSecond,
+                lockTimes,
+                backfill.abandoned(),
+                Coverage.EMPTY,
+                null);
     }
 }
