@@ -10,14 +10,20 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Tests at start-up the one thing that every commit rests on: that of all puts to one log slot exactly one lands. */
+/**
+ * Tests at start-up what every commit rests on: that of all puts to one log slot exactly one lands, and that a listing
+ * is complete and in name order, since its first object is taken for the latest boundary.
+ */
 public final class StoreProbe {
     /** Kept on the same store as the logs. */
     static final String FOLDER = "probe/";
 
     private static final int RACERS = 4;
     private static final int RACES = 2;
+    /** An unordered store passes once in 720 times. */
+    private static final int LISTED = 6;
 
     private StoreProbe() {}
 
@@ -28,6 +34,11 @@ public final class StoreProbe {
                 keys.add(FOLDER + scheduler.uniqueName());
                 race(store, scheduler, keys.get(race));
             }
+            List<String> listed = Stream.generate(() -> FOLDER + scheduler.uniqueName())
+                    .limit(LISTED)
+                    .toList();
+            keys.addAll(listed);
+            checkListing(store, scheduler, listed);
         } catch (MissingObjectException e) {
             throw refusal(store, "an object was missing right after it was written");
         } finally {
@@ -55,12 +66,24 @@ public final class StoreProbe {
         }
     }
 
+    private static void checkListing(ObjectStore store, Scheduler scheduler, List<String> keys) {
+        scheduler.map(keys, LISTED, key -> store.putIfAbsent(key, body(0)));
+        List<String> found = store.list(FOLDER, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(keys::contains)
+                .toList();
+        if (!found.equals(keys.stream().sorted().toList())) {
+            throw refusal(store, "it did not list new objects at once and in name order");
+        }
+    }
+
     private static byte[] body(int racer) {
         return ("racer " + racer).getBytes(StandardCharsets.UTF_8);
     }
 
     private static TidemarkException refusal(ObjectStore store, String problem) {
-        return ErrorCode.INVALID.error("Cannot use the store at " + store.uriOf(FOLDER) + ": " + problem
-                + ", so commits could be lost. Use a store that honours If-None-Match on puts.");
+        return ErrorCode.INVALID.error(
+                "Cannot use the store at " + store.uriOf(FOLDER) + ": " + problem
+                        + ", so commits could be lost. Use a store that honours If-None-Match on puts and lists in name order, such as a general purpose S3 bucket.");
     }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class StoreProbeTest {
@@ -50,6 +52,22 @@ class StoreProbeTest {
     @Test
     void refusesAStoreThatDropsWrites() {
         assertFails(ErrorCode.INVALID, "missing", () -> probe((key, bytes) -> false));
+    }
+
+    @Test
+    void refusesAStoreThatListsOutOfOrderOrLate() {
+        for (UnaryOperator<List<ObjectInfo>> flaw :
+                List.<UnaryOperator<List<ObjectInfo>>>of(List::reversed, all -> all.subList(0, 1))) {
+            ObjectStore flawed = new ForwardingStore(memory) {
+                @Override
+                public List<ObjectInfo> list(String folder, int limit) {
+                    return flaw.apply(memory.list(folder, limit));
+                }
+            };
+            try (SystemScheduler scheduler = new SystemScheduler()) {
+                assertFails(ErrorCode.INVALID, "did not list", () -> StoreProbe.check(flawed, scheduler));
+            }
+        }
     }
 
     @Test
