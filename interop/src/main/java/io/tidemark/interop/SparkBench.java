@@ -15,6 +15,7 @@ import io.tidemark.node.local.LocalCluster;
 import io.tidemark.store.FolderStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -144,7 +145,7 @@ final class SparkBench implements Callable<Integer> {
     private static boolean matches(List<@Nullable String> found, Object[] row) {
         return IntStream.range(0, row.length)
                 .allMatch(i -> row[i] instanceof Instant time
-                        ? java.sql.Timestamp.from(time).toString().equals(found.get(i))
+                        ? Timestamp.from(time).toString().equals(found.get(i))
                         : Objects.equals(Objects.toString(row[i], null), found.get(i)));
     }
 }

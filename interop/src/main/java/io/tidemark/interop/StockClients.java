@@ -3,6 +3,7 @@ package io.tidemark.interop;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -35,7 +36,7 @@ public final class StockClients {
     public static org.apache.iceberg.DataFile writeFile(Table table, Iterable<Object[]> rows) {
         String path = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
         try (OutputStream out =
-                new java.io.BufferedOutputStream(table.io().newOutputFile(path).create())) {
+                new BufferedOutputStream(table.io().newOutputFile(path).create())) {
             ParquetWriter writer = new ParquetWriter(IcebergSchemas.columnsOf(table.schema()), out);
             rows.forEach(writer::write);
             ParquetSource written = writer.finish(path);

@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import io.tidemark.core.MissingObjectException;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,21 +40,7 @@ public final class MemoryStore implements ObjectStore {
 
     @Override
     public Upload upload(String location) {
-        ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-        return new Upload() {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                buffer.write(bytes, offset, length);
-            }
-
-            @Override
-            public void finish() {
-                put(location, buffer.toByteArray());
-            }
-
-            @Override
-            public void close() {}
-        };
+        return Upload.buffered(bytes -> put(location, bytes));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** Sums the nodes' own counters from its creation on. Call {@link #read} before a kill, or that node's share is lost. */
@@ -63,7 +64,7 @@ public final class UsageMeter {
                                 last.put(new Process(url, stats.path("pid").asLong()), stats)));
     }
 
-    private java.util.stream.DoubleStream growth(List<Process> processes, String counter) {
+    private DoubleStream growth(List<Process> processes, String counter) {
         return processes.stream()
                 .mapToDouble(process -> value(last, process, counter) - value(first, process, counter));
     }

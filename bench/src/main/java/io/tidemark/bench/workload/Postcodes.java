@@ -1,5 +1,6 @@
 package io.tidemark.bench.workload;
 
+import java.math.BigInteger;
 import java.util.function.LongConsumer;
 
 /**
@@ -18,9 +19,8 @@ public final class Postcodes {
     private static final double ROOT_STEP = (StrictMath.pow(COUNT + 0.5, 0.2) - LOWEST_ROOT) / FILLED_SLOTS;
     // Scatters popular postcodes over the country.
     private static final long SCATTER = 1_112_471;
-    private static final long GATHER = java.math.BigInteger.valueOf(SCATTER)
-            .modInverse(java.math.BigInteger.valueOf(COUNT))
-            .longValue();
+    private static final long GATHER =
+            BigInteger.valueOf(SCATTER).modInverse(BigInteger.valueOf(COUNT)).longValue();
     private static final String LETTERS = "ABDEFGHJLNPQRSTUWXYZ";
 
     private final long seed;

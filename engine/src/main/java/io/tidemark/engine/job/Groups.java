@@ -4,6 +4,7 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Gatherers;
 
 /** Cuts lists into consecutive groups. */
 final class Groups {
@@ -44,8 +45,6 @@ final class Groups {
     }
 
     static <T> List<List<T>> ofSize(List<T> items, int size) {
-        return items.stream()
-                .gather(java.util.stream.Gatherers.windowFixed(size))
-                .toList();
+        return items.stream().gather(Gatherers.windowFixed(size)).toList();
     }
 }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
@@ -34,8 +35,8 @@ public final class Server implements AutoCloseable {
     private final Host host;
     private final Catalog catalog;
     private final ServerDirectory directory;
-    private final Map<String, HostedTable> byId = new java.util.concurrent.ConcurrentSkipListMap<>();
-    private final Map<String, HostedTable> byName = new java.util.concurrent.ConcurrentSkipListMap<>();
+    private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
+    private final Map<String, HostedTable> byName = new ConcurrentSkipListMap<>();
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports) {

@@ -7,7 +7,6 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,21 +91,7 @@ public final class RemoteStore implements ObjectStore {
 
     @Override
     public Upload upload(String location) {
-        ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-        return new Upload() {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                buffer.write(bytes, offset, length);
-            }
-
-            @Override
-            public void finish() {
-                put(location, buffer.toByteArray());
-            }
-
-            @Override
-            public void close() {}
-        };
+        return Upload.buffered(bytes -> put(location, bytes));
     }
 
     @Override
