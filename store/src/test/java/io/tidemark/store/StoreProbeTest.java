@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -56,8 +57,11 @@ class StoreProbeTest {
 
     @Test
     void refusesAStoreThatListsOutOfOrderOrLate() {
-        for (UnaryOperator<List<ObjectInfo>> flaw :
-                List.<UnaryOperator<List<ObjectInfo>>>of(List::reversed, all -> all.subList(0, 1))) {
+        for (UnaryOperator<List<ObjectInfo>> flaw : List.<UnaryOperator<List<ObjectInfo>>>of(
+                all -> all.stream()
+                        .sorted(Comparator.comparing(ObjectInfo::location).reversed())
+                        .toList(),
+                all -> all.subList(0, 1))) {
             ObjectStore flawed = new ForwardingStore(memory) {
                 @Override
                 public List<ObjectInfo> list(String folder, int limit) {
