@@ -106,10 +106,10 @@ class CommandsTest {
 
     @Test
     void buildingTheKeysIndexWarnsOfImportedDuplicates() throws IOException {
-        load("original");
+        load("copied");
         Files.createDirectories(folder.resolve("lake/copies"));
-        shell.ok("scan original -o lake/copies/a.parquet");
-        shell.ok("scan original -o lake/copies/b.parquet");
+        shell.ok("scan copied -o lake/copies/a.parquet");
+        shell.ok("scan copied -o lake/copies/b.parquet");
         shell.ok("import copies lake/copies --key id");
 
         assertThat(shell.ok("index create copies id").err())
