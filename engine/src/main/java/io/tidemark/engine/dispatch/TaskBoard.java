@@ -28,6 +28,7 @@ public final class TaskBoard {
 
     private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
     private static final int MAX_FAILURES = 4;
     private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
 
@@ -37,10 +38,12 @@ public final class TaskBoard {
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final BuildGovernor governor;
     private int slots;
+    private long reservedUntilNanos;
     private long nextLeaseId;
 
     public TaskBoard(Scheduler scheduler) {
         this.scheduler = scheduler;
+        this.reservedUntilNanos = scheduler.nanoTime();
         this.governor = new BuildGovernor(scheduler.nanoTime());
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
@@ -137,6 +140,9 @@ public final class TaskBoard {
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
         governor.review(now);
+        if (!queue(Lane.BUILD).isEmpty()) {
+            reservedUntilNanos = now + RESERVATION_NANOS;
+        }
         dispatch();
     }
 
@@ -208,14 +214,27 @@ public final class TaskBoard {
         }
     }
 
+    private int allowedTasks(Lane lane) {
+        long now = scheduler.nanoTime();
+        int forBuilds = governor.allowedTasks(now, slots);
+        return switch (lane) {
+            case QUICK -> Integer.MAX_VALUE;
+            case BUILD -> forBuilds;
+            // A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall
+            // it.
+            case UPKEEP ->
+                now - reservedUntilNanos < 0
+                        ? Math.max(Math.ceilDiv(slots, BUILD_SLOTS_PER_UPKEEP_SLOT + 1), slots - forBuilds)
+                        : Integer.MAX_VALUE;
+        };
+    }
+
     private @Nullable Ticket next(Seat seat) {
         boolean upkeepIsOwed = running(Lane.UPKEEP) * BUILD_SLOTS_PER_UPKEEP_SLOT < running(Lane.BUILD);
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
-            boolean yielding =
-                    lane == Lane.BUILD && running(lane) >= governor.allowedTasks(scheduler.nanoTime(), slots);
-            if (queue(lane).isEmpty() || yielding || !seat.hasRoom(lane)) {
+            if (queue(lane).isEmpty() || running(lane) >= allowedTasks(lane) || !seat.hasRoom(lane)) {
                 continue;
             }
             for (Iterator<Ticket> waiting = queue(lane).iterator(); waiting.hasNext(); ) {

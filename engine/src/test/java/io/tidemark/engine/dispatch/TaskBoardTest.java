@@ -1,0 +1,95 @@
+package io.tidemark.engine.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.DeleteObjects;
+import io.tidemark.engine.task.Task;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TaskBoardTest {
+    private static final Task<?> TASK = new DeleteObjects(List.of());
+
+    private long now;
+    private long sequence;
+    private final TaskBoard board = new TaskBoard(new Scheduler() {
+        private final Random random = new Random(1);
+
+        @Override
+        public long nowMillis() {
+            return 0;
+        }
+
+        @Override
+        public long nanoTime() {
+            return now;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return CompletableFuture.completedFuture(work.get());
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            return future.isDone();
+        }
+    });
+
+    @Test
+    void aSilentWorkersTaskGoesToAnother() {
+        CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
+        assertThat(poll("lost")).hasSize(1);
+        assertThat(poll("other")).isEmpty();
+        pass(Duration.ofSeconds(5));
+        finish("other", poll("other"));
+        assertThat(result.join().get(Integer.class)).isEqualTo(7);
+    }
+
+    @Test
+    void upkeepDoesNotTakeABuildsSlotsBetweenItsPhases() {
+        submit(Lane.BUILD, 10);
+        pass(Duration.ZERO);
+        finish("worker", poll("worker"));
+        submit(Lane.UPKEEP, 10);
+        List<Message.Assignment> share = poll("worker");
+        assertThat(share).hasSize(2);
+
+        finish("worker", share);
+        pass(Duration.ofSeconds(6));
+        assertThat(poll("worker")).hasSize(8);
+    }
+
+    private void submit(Lane lane, int tasks) {
+        TaskGroup group = new TaskGroup(lane);
+        IntStream.range(0, tasks).forEach(i -> board.submit(TASK, group));
+    }
+
+    private List<Message.Assignment> poll(String worker) {
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of())).tasks();
+    }
+
+    private void finish(String worker, List<Message.Assignment> tasks) {
+        tasks.forEach(task -> board.report(new Message.Report(worker, task.id(), Result.of(() -> 7))));
+    }
+
+    private void pass(Duration time) {
+        now += time.toNanos();
+        board.review();
+    }
+}
