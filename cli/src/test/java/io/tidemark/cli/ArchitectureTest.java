@@ -37,7 +37,9 @@ class ArchitectureTest {
         "engine, core store format timeline engine",
         "iceberg, core store format timeline engine iceberg",
         "node, core store format timeline engine iceberg client node",
-        "bench, core store format client node bench",
+        "bench, core store format engine client node bench",
+        "bench.model, core format client bench",
+        "bench.workload, core format bench",
         "timeline.state, core store format timeline.state",
         "timeline.change, core store format timeline.state timeline.change"
     })
