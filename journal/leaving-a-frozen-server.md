@@ -23,9 +23,10 @@ With three servers on a folder store, one writer on Java 17 and `SIGSTOP`, on a 
 
 All 560 commits were in the table once.
 
-The JDK's reply stream blocks with no time-out once the head has arrived, so `Reply` is our own subscriber. Running its
+The JDK's reply stream blocks with no time-out once the head has arrived, so `Reply` began as our own subscriber. Running its
 callbacks on the JDK's selector thread, in place of a pool, took a loopback call from 667 to 455 µs (medians of 5,000,
-alternating, on the busy machine).
+alternating, on the busy machine). That one thread then became the suspect at 5,000 lookups a second
+([point-lookups.md](point-lookups.md)), so `Reply` now blocks on Apache's client, and one watcher thread cancels it.
 
 ## An error after a lost attempt
 

@@ -39,7 +39,7 @@ public final class TailScenario {
     private static final WriteOrder START = WriteOrder.endOf(0);
 
     /**
-     * @param buildNanosPerKey on one thread, commit by commit
+     * @param buildNanosPerKey commit by commit, until merging has ended
      * @param missNanos for a key that was not written, as nearly all are
      * @param hitNanos for a key that was, with any reads of key sets, which are in memory here
      */
@@ -82,9 +82,10 @@ public final class TailScenario {
         for (int commit = 1; commit <= commits; commit++) {
             rolling.covering(0, commit, (after, through) -> parts.subList((int) after, (int) through));
         }
+        while (rolling.merging()) {
+            scheduler.sleep(Duration.ofMillis(10));
+        }
         double built = nanosPerKey(start);
-        // Merging goes on in the background.
-        scheduler.sleep(Duration.ofSeconds(2));
         TailIndex tail = rolling.current();
         figures.put("segments", tail.segmentCount());
         figures.put("merged", cost(tail.memoryBytes(), built, PROBES, key -> written(tail, key)));
@@ -100,7 +101,7 @@ public final class TailScenario {
         List<TailIndex> tails =
                 parts.stream().map(part -> loader.load(List.of(part))).toList();
         long bytes = tails.stream().mapToLong(TailIndex::memoryBytes).sum();
-        return cost(bytes, nanosPerKey(start), PROBES / 64, key -> {
+        return cost(bytes, nanosPerKey(start), PROBES / 512, key -> {
             long hash = KeyHash.of(key);
             return tails.stream()
                     .anyMatch(tail -> tail.first(hash, START, WriteOrder.endOf(commits)) != null && written(tail, key));

@@ -80,6 +80,10 @@ public final class RollingTail {
         return Objects.requireNonNull(held.get());
     }
 
+    public boolean merging() {
+        return merging.get();
+    }
+
     private void extend(long settled, long through, Commits commits) {
         long had = held().through();
         if (had >= through) {
@@ -139,17 +143,23 @@ public final class RollingTail {
         }
     }
 
-    /** The latest neighbours of which the earlier is less than twice as large, or nothing. */
+    /**
+     * The smallest neighbours of which the earlier is less than twice as large, or nothing. Taking the latest would feed
+     * a backlog into one growing segment, a commit at a time.
+     */
     private List<TailSegment> nextPair() {
         List<TailSegment> segments = current().segments();
-        for (int i = segments.size() - 2; i >= 0; i--) {
+        List<TailSegment> best = List.of();
+        int bestKeys = TailSegment.MAX_KEYS + 1;
+        for (int i = 0; i + 1 < segments.size(); i++) {
             int earlier = segments.get(i).size();
             int later = segments.get(i + 1).size();
-            if (earlier < 2 * later && earlier + later <= TailSegment.MAX_KEYS) {
-                return segments.subList(i, i + 2);
+            if (earlier < 2 * later && earlier + later < bestKeys) {
+                best = segments.subList(i, i + 2);
+                bestKeys = earlier + later;
             }
         }
-        return List.of();
+        return best;
     }
 
     private void replace(List<TailSegment> pair, TailSegment merged) {
