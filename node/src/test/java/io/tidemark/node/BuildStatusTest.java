@@ -80,6 +80,23 @@ class BuildStatusTest {
     }
 
     @Test
+    void theFirstImportMayComeAfterTheIndex() throws IOException {
+        Api table = server.createTable("t", "'key': ['id']", "id string");
+        assertThat(table.buildIndex("id", "id").get("duplicate_keys").isNull()).isTrue();
+        table.importFiles(file("one", "id\na\na\nb\n")).ok();
+
+        assertThat(counted(table, "id")).isEqualTo(1);
+    }
+
+    @Test
+    void countingStopsWhenOneKeyHasAllTheRows() throws IOException {
+        Api table = server.createTable("t", "'key': ['id']", "id string");
+        table.importFiles(file("one", "id\n" + "a\n".repeat(150_000))).ok();
+
+        assertThat(duplicates(table, "id", "hash")).isEqualTo(100_000);
+    }
+
+    @Test
     void upsertedRowsAreNoDuplicatesAndOtherIndexesCountNone() {
         Api table = server.createTable("t", "'key': ['id']", "id int", "n int");
         table.write("id,n\n1,1\n1,1\n2,1\n");
@@ -97,6 +114,10 @@ class BuildStatusTest {
     private static long duplicates(Api table, String index, String layout) {
         table.post("/indexes", "{'name': '%s', 'columns': ['id'], 'layout': '%s'}".formatted(index, layout))
                 .ok();
+        return counted(table, index);
+    }
+
+    private static long counted(Api table, String index) {
         return Api.eventually()
                 .until(() -> table.get("/indexes/" + index).ok().get("duplicate_keys"), JsonNode::isNumber)
                 .asLong();

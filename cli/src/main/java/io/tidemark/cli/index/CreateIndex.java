@@ -6,6 +6,7 @@ import io.tidemark.client.Index;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.IndexStatus;
 import io.tidemark.client.Table;
+import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.run.Layout;
 import java.io.IOException;
@@ -70,7 +71,8 @@ final class CreateIndex extends TableBoundCommand {
         }
         IndexStatus ready = ProgressBar.watch(index, terminal());
         double seconds = (System.nanoTime() - start) / 1e9;
-        boolean onKey = Set.copyOf(columns).equals(Set.copyOf(table.info().key()));
+        TableInfo info = table.info();
+        boolean onKey = info.storedRows() > 0 && Set.copyOf(columns).equals(Set.copyOf(info.key()));
         IndexStatus counted = onKey ? index.awaitDuplicateKeys(COUNTING_PATIENCE) : ready;
         report(
                 counted,

@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.read.DuplicateSearch;
+import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -36,6 +37,10 @@ final class DuplicateReport {
     /** Does a little of the work. The pauses between calls keep its load on the sequencer low. */
     void step() {
         TableState state = term.state();
+        if (Committed.neverWritten(state)) {
+            // The first import may be yet to come.
+            return;
+        }
         DuplicateSearch running = search == null ? new DuplicateSearch(term.node(), state.index(indexId)) : search;
         search = running;
         try {

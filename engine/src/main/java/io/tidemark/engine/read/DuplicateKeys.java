@@ -35,8 +35,14 @@ final class DuplicateKeys {
         private long[] hashes = new long[16];
         private long[] addresses = new long[16];
         private int count;
+        private int repeats;
 
         void add(long keyHash, long address) {
+            // A key that is far from unique must not fill the heap. Its entries in one run come together.
+            repeats = count > 0 && hashes[count - 1] == keyHash ? repeats + 1 : 0;
+            if (repeats > MAX_COUNTED) {
+                return;
+            }
             if (count == hashes.length) {
                 hashes = Arrays.copyOf(hashes, 2 * count);
                 addresses = Arrays.copyOf(addresses, 2 * count);

@@ -27,16 +27,15 @@ import java.util.stream.Stream;
 public final class DuplicateSearch {
     private final Readers readers;
     private final Index index;
-    private final Deque<EntryRange> ranges;
+    private final Deque<EntryRange> ranges = new ArrayDeque<>();
     private long found;
 
     public DuplicateSearch(NodeContext node, Index index) {
         this.readers = Readers.of(node);
         this.index = index;
-        this.ranges = new ArrayDeque<>(EntryRange.divide(runs(index).toList()));
     }
 
-    /** Returns the count once it is known. A step that fails may be repeated. */
+    /** Returns the count once it is known, which ends the search. A step that fails may be repeated. */
     public OptionalLong step(TableState state) {
         Coverage coverage = state.index(index.id()).coverage();
         Set<Long> files = new HashSet<>();
@@ -47,6 +46,10 @@ public final class DuplicateSearch {
                 }
                 files.add(file.id());
             }
+        }
+        // Not before now, since an import that came after the build has only just got its runs.
+        if (ranges.isEmpty()) {
+            ranges.addAll(EntryRange.divide(runs(state.index(index.id())).toList()));
         }
         found += countIn(ranges.getFirst(), state, files);
         ranges.removeFirst();

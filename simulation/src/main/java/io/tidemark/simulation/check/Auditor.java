@@ -23,6 +23,7 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.RunDiscarded;
@@ -70,6 +71,12 @@ final class Auditor implements TableSource {
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
             case RunDiscarded discarded -> lookUp(after.index(discarded.index()), anyInstant());
             case IndexReadied readied -> verify(after.index(readied.index()), anyInstant());
+            case DuplicatesCounted counted ->
+                Violation.unless(
+                        model.duplicatesAt(after.instant()) <= counted.count()
+                                && counted.count() <= model.importedDuplicates(),
+                        () -> "The table has " + model.duplicatesAt(after.instant()) + " of "
+                                + model.importedDuplicates() + " imported duplicates, but recorded " + counted);
             default -> {}
         }
     }

@@ -55,6 +55,25 @@ public final class TableModel {
         return Objects.requireNonNull(rowsByInstant.floorEntry(instant)).getValue();
     }
 
+    /** How many rows repeat the record key of another. */
+    public long duplicatesAt(long instant) {
+        List<List<@Nullable Object>> rest = new ArrayList<>(rowsAt(instant));
+        long keys = 0;
+        for (; !rest.isEmpty(); keys++) {
+            remove(rest, Cells.pick(rest.getFirst(), keyPositions));
+        }
+        return rowsAt(instant).size() - keys;
+    }
+
+    /** Only a first import brings duplicates, so they never grow after the first commit that has rows. */
+    public long importedDuplicates() {
+        return rowsByInstant.keySet().stream()
+                .filter(instant -> !rowsAt(instant).isEmpty())
+                .findFirst()
+                .map(this::duplicatesAt)
+                .orElse(0L);
+    }
+
     /** Dead ones included, since a stale entry shows only when its value is asked for. */
     public List<List<@Nullable Object>> everWritten() {
         return everWritten;
