@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.server.Server;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergView;
@@ -19,7 +20,6 @@ import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
 
 /** Makes the metadata of a table, with manifests for the snapshots that it lists. */
@@ -48,16 +48,25 @@ public final class TableLoader {
     public record Loaded(String location, JsonNode metadata) {}
 
     private final NodeContext context;
+    private final SharedLoads shared;
 
     public TableLoader(NodeContext context) {
         this.context = context;
+        this.shared = new SharedLoads(context.scheduler());
     }
 
     /** Starts again if cleanup takes a listed snapshot meanwhile. */
-    public Loaded load(Supplier<CatalogTable> table, Audience audience) {
+    public Loaded load(Server server, String name, Audience audience) {
         for (int attempt = 1; ; attempt++) {
             try {
-                return load(table.get(), audience);
+                CatalogTable table = CatalogTable.open(server, name);
+                if (audience == Audience.PLANNED || keysOf(table.state()) <= SMALL_TABLE_KEYS) {
+                    return load(table, audience, snapshotsWithManifests(table.state(), audience));
+                }
+                return shared.load(name, queued -> {
+                    CatalogTable latest = CatalogTable.open(server, name);
+                    return load(latest, audience, queued ? 1 : snapshotsWithManifests(latest.state(), audience));
+                });
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.EXPIRED || attempt == LOAD_ATTEMPTS) {
                     throw e;
@@ -66,8 +75,7 @@ public final class TableLoader {
         }
     }
 
-    private Loaded load(CatalogTable table, Audience audience) {
-        int withManifests = snapshotsWithManifests(table.state(), audience);
+    private Loaded load(CatalogTable table, Audience audience, int withManifests) {
         List<Snapshot> newestFirst = table.snapshots().descendingMap().values().stream()
                 .limit(audience == Audience.PLANNED ? LISTED_SNAPSHOTS : withManifests)
                 .toList();
@@ -104,9 +112,13 @@ public final class TableLoader {
                 snapshots);
     }
 
+    private static long keysOf(TableState state) {
+        return state.schema().keyed() ? state.files().stored().rows() : 0;
+    }
+
     private static int snapshotsWithManifests(TableState state, Audience audience) {
         FileSet.Totals stored = state.files().stored();
-        long keys = state.schema().keyed() ? stored.rows() : 0;
+        long keys = keysOf(state);
         if (audience == Audience.PLANNED && (stored.files() > SMALL_TABLE_FILES || keys > SMALL_TABLE_KEYS)) {
             return 0;
         }

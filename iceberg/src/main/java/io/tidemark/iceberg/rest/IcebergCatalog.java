@@ -207,8 +207,7 @@ public final class IcebergCatalog {
     private JsonNode exportable(JsonNode request) {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
-        return loader.load(() -> CatalogTable.open(server, table), TableLoader.Audience.ANY)
-                .metadata();
+        return loader.load(server, table, TableLoader.Audience.ANY).metadata();
     }
 
     private Reply tableExists(Call call) {
@@ -238,8 +237,7 @@ public final class IcebergCatalog {
 
     private Reply load(String table, ClientKind client) {
         TableLoader.Loaded loaded = loader.load(
-                () -> CatalogTable.open(server, table),
-                client == ClientKind.PLANNING ? TableLoader.Audience.PLANNED : TableLoader.Audience.ANY);
+                server, table, client == ClientKind.PLANNING ? TableLoader.Audience.PLANNED : TableLoader.Audience.ANY);
         return loaded(loaded.metadata(), loaded.location(), client);
     }
 
