@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Leases a server's tasks to the workers that poll it. All of this is soft state: the first completion wins, a silent
- * worker's tasks go to others, and a slow task is run twice.
+ * worker's tasks go to others, and a slow task is run again.
  */
 public final class TaskBoard {
     public static final Duration POLL_WAIT = Duration.ofSeconds(1);
@@ -30,6 +30,9 @@ public final class TaskBoard {
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
     private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
     private static final int MAX_FAILURES = 4;
+    /** Among many workers, the second copy of some slow task lands on a slow worker too. */
+    private static final int MAX_COPIES = 3;
+
     private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
 
     private final Scheduler scheduler;
@@ -119,7 +122,7 @@ public final class TaskBoard {
         ticket.result.complete(report.result());
     }
 
-    /** Forgets silent workers and queues a second copy of slow tasks. */
+    /** Forgets silent workers and queues another copy of slow tasks. */
     public synchronized void review() {
         long now = scheduler.nanoTime();
         for (Seat seat : seats.values()) {
@@ -128,10 +131,10 @@ public final class TaskBoard {
             }
             for (Seat.Lease lease : seat.leases.values()) {
                 Ticket ticket = lease.ticket();
-                if (ticket.running == 1
+                if (ticket.running < MAX_COPIES
                         && !ticket.queued
                         && seats.size() > 1
-                        && ticket.group.slow(now - lease.startNanos())) {
+                        && ticket.group.slow(now - ticket.lastStartNanos)) {
                     ticket.queued = true;
                     queue(ticket.group.lane).addLast(ticket);
                 }
@@ -204,6 +207,7 @@ public final class TaskBoard {
             Map<Long, Ticket> given = new LinkedHashMap<>();
             for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
                 ticket.running++;
+                ticket.lastStartNanos = now;
                 running[ticket.group.lane.ordinal()]++;
                 seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
                 given.put(nextLeaseId++, ticket);

@@ -11,6 +11,7 @@ final class Ticket {
     final Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
     int running;
+    long lastStartNanos;
     int failures;
     boolean queued;
 

@@ -8,9 +8,13 @@ import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.DeleteObjects;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -73,6 +77,25 @@ class TaskBoardTest {
         finish("worker", share);
         pass(Duration.ofSeconds(6));
         assertThat(poll("worker")).hasSize(8);
+    }
+
+    @Test
+    void aTaskWhoseCopyIsSlowTooRunsAThirdTimeAndNoMore() {
+        submit(Lane.BUILD, 1);
+        Map<String, Set<Long>> running = new TreeMap<>(
+                Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
+        List<Long> copiesByMinute = new ArrayList<>();
+        for (int second = 1; second <= 240; second++) {
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids))
+                    .tasks()
+                    .forEach(task -> ids.add(task.id())));
+            pass(Duration.ofSeconds(1));
+            if (second % 60 == 30) {
+                copiesByMinute.add(
+                        running.values().stream().mapToLong(Set::size).sum());
+            }
+        }
+        assertThat(copiesByMinute).containsExactly(1L, 2L, 3L, 3L);
     }
 
     private void submit(Lane lane, int tasks) {
