@@ -2,7 +2,7 @@
 
 import unittest
 
-from sample import A1, A2, A3, B1, C1, DOUBT1, DOUBT2, HELD, REFUSED, Sample, rows, status
+from sample import A1, A2, A3, B1, C1, DOUBT1, DOUBT2, HELD, READY, REFUSED, Sample, rows, status
 
 from historycheck.judge.verdict import Promise
 from historycheck.record import Fault, Json
@@ -18,7 +18,7 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a row is doubled": ("last scan", rows(13, A3, C1, HELD, HELD), 200, Promise.DURABLE),
     "a commit is half applied": ("last scan", rows(13, A3, B1, C1, HELD), 200, Promise.DURABLE),
     "the first write of a key in a commit wins": ("last scan", rows(13, A2, C1, HELD), 200, Promise.DURABLE),
-    "a refused commit appears": ("last scan", rows(13, A3, C1, HELD, REFUSED), 200, Promise.DURABLE),
+    "a refused commit appears": ("last scan", rows(13, A3, C1, HELD, READY, REFUSED), 200, Promise.DURABLE),
     "half of an unknown commit appears": ("last scan", rows(13, A3, C1, HELD, DOUBT1), 200, Promise.DURABLE),
     "an unknown commit appears and vanishes": ("scan", rows(12, A3, C1, HELD, DOUBT1, DOUBT2), 200, Promise.DURABLE),
     "a page repeats a row": ("page 2", rows(8, C1, HELD), 200, Promise.DURABLE),
@@ -101,6 +101,16 @@ class JudgeTest(unittest.TestCase):
         sample.add("drop", "drop_table", {}, {})
         sample.add("ghost", "table", {}, {"instant": 13, "oldest_instant": 6, "sequencer": "s"})
         self.assertIn(Promise.FRESH, sample.verdict().violations)
+
+    def test_a_lookup_is_invalid_only_if_another_index_took_the_name_while_it_waited(self) -> None:
+        sample = Sample()
+        sample.add("slow", "lookup", {"equals": "E1"}, {"error": "invalid"}, READY, 400)
+        sample.add("drop", "drop", {}, status("ready", 3), READY)
+        reuse = {"name": "i", "columns": ["depot"]}
+        sample.add("reuse", "create_index", reuse, status("building", 0), READY | {"build": 2})
+        self.assertIn(Promise.HONEST_ERRORS, sample.verdict().violations)
+        sample.calls["slow"].end = sample.calls["reuse"].end
+        self.assert_passes(sample)
 
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
         sample = Sample()

@@ -1,6 +1,7 @@
 """Judges the errors. The clients send only valid requests, and no stored object is harmed."""
 
 from ..record import NO_REPLY, Call, Json
+from .builds import Build
 from .commits import Commit
 from .verdict import Promise, Verdict
 
@@ -21,10 +22,15 @@ _POSSIBLE = {
 }
 
 
-def judge_errors(definition: Json, calls: list[Call], commits: list[Commit], verdict: Verdict) -> None:
+def judge_errors(
+    definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
+) -> None:
     promise = Promise.HONEST_ERRORS
+    own_index = {call.line for build in builds for call in build.calls}
     for call in calls:
-        if call.status != NO_REPLY:
+        # A lookup that waited while its index's name passed to another index may not fit that one.
+        overtaken = call.kind == "lookup" and call.line not in own_index and call.error == "invalid"
+        if call.status != NO_REPLY and not overtaken:
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
             verdict.require(promise, possible, call, call.reply if not call.ok else "")
 

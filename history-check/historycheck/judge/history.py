@@ -42,7 +42,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_freshness(calls, seen, verdict)
         judge_retention(definition, calls, commits, verdict)
         judge_answers(definition, calls, commits, builds, verdict)
-        judge_errors(definition, calls, commits, verdict)
+        judge_errors(definition, calls, commits, builds, verdict)
         for build in builds:
             judge_build(build, verdict)
         if not any(call.kind == "drop_table" for call in calls):
