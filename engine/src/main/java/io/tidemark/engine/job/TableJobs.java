@@ -8,6 +8,9 @@ import java.time.Duration;
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
     private static final Duration TICK = Duration.ofSeconds(1);
+    /** Tiny commits make a round long too, and the pause after a long round would make the next one longer still. */
+    private static final int LONG_TAIL_COMMITS = 2500;
+
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     private final Term term;
@@ -27,8 +30,9 @@ public final class TableJobs {
     public void start() {
         String table = " table " + term.state().name();
         term.lifetime().repeat("Settling and compacting" + table, TICK, () -> {
-            boolean tailIsLong =
-                    term.state().tail().keyCount() >= term.settings().settleKeys();
+            Tail tail = term.state().tail();
+            boolean tailIsLong = tail.keyCount() >= term.settings().settleKeys()
+                    || tail.commits().size() >= LONG_TAIL_COMMITS;
             if (compactRounds.due(Duration.ofMillis(term.settings().upkeepMillis())) || (tailIsLong && unsettled())) {
                 compact(Effort.BACKGROUND);
             }

@@ -63,6 +63,8 @@ public final class HttpServer implements AutoCloseable {
     private static ServerConnector connector(Server jetty, InetSocketAddress address, Security security) {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
+        // The cache takes 100 KB for each connection, and an overloaded server has thousands.
+        http.setHeaderCacheSize(0);
         // Otherwise a header that differs only in case from an earlier one on its connection gets the earlier value.
         http.setHeaderCacheCaseSensitive(true);
         // Names in paths are only ever looked up, never mapped to files, so encoded separators are harmless.
