@@ -20,19 +20,21 @@ final class CandidateFinder {
     private final ReadTrace trace;
     private final List<Long> fromTail = new ArrayList<>();
     private final KeyRanges remaining;
+    private final boolean oneKey;
 
     CandidateFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
         this.view = view;
         this.index = index;
         this.trace = trace;
+        this.oneKey = ranges.ranges().size() == 1 && ranges.allExact();
         this.remaining =
                 index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
     }
 
+    /** Counts the keys that the tail answered too: a row of one of them matches the lookup, but supersedes no other key. */
     boolean seeksOneRecordKey() {
-        return fromTail.isEmpty()
-                && remaining.ranges().size() == 1
-                && remaining.allExact()
+        return oneKey
+                && fromTail.isEmpty()
                 && index.spec().encodesKeyOf(view.state().schema());
     }
 
