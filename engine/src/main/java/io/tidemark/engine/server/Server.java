@@ -20,9 +20,7 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
@@ -35,13 +33,13 @@ public final class Server implements AutoCloseable {
     private final Host host;
     private final Catalog catalog;
     private final ServerDirectory directory;
-    private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
-    private final Map<String, HostedTable> byName = new ConcurrentSkipListMap<>();
+    private final HostedTables tables;
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports) {
         this.host = new Host(node, url, imports, new TaskBoard(node.scheduler()), new Lifetime(node.scheduler()));
         this.catalog = new Catalog(node.store());
+        this.tables = new HostedTables(host, catalog);
         this.directory = new ServerDirectory(node.store());
     }
 
@@ -53,7 +51,7 @@ public final class Server implements AutoCloseable {
 
     /** Returns when each table's state is loaded, or has failed to load. A large one takes many seconds. */
     public void openTables() {
-        catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> find(name)));
+        catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> tables.find(name)));
     }
 
     public TableState createTable(TableDefinition definition) {
@@ -72,7 +70,7 @@ public final class Server implements AutoCloseable {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
         log.create(header, host.node().scheduler().nowMillis());
-        HostedTable table = hosted(header.id());
+        HostedTable table = tables.hosted(header.id());
         try {
             first.forEach(table::execute);
         } catch (TidemarkException e) {
@@ -109,7 +107,7 @@ public final class Server implements AutoCloseable {
 
     /** The tables as this server last saw them, with no request to the store. */
     public List<TableState> knownTables() {
-        return byName.values().stream()
+        return tables.named().stream()
                 .map(table -> table.timeline().known().state())
                 .filter(state -> !state.header().dropped())
                 .toList();
@@ -150,8 +148,9 @@ public final class Server implements AutoCloseable {
     public byte[] handle(byte[] message) {
         return Smile.write(Result.of(() -> switch (Smile.read(message, Message.class)) {
             case Message.Forward forward ->
-                alreadyHosted(forward.tableId()).executeHere(Smile.read(forward.command(), Command.class));
-            case Message.Ping ping -> alreadyHosted(ping.tableId()).succession().vouch();
+                tables.alreadyHosted(forward.tableId()).executeHere(Smile.read(forward.command(), Command.class));
+            case Message.Ping ping ->
+                tables.alreadyHosted(ping.tableId()).succession().vouch();
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
                 host.board().report(report);
@@ -163,7 +162,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         host.lifetime().end();
-        byId.values().forEach(table -> table.succession().resign());
+        tables.all().forEach(table -> table.succession().resign());
         host.lifetime().attempt("Leaving the directory", () -> directory.remove(host.url()));
     }
 
@@ -177,7 +176,7 @@ public final class Server implements AutoCloseable {
 
     public Optional<TableState> findTable(String name) {
         // The second look follows the catalog, if the first showed that the name's table was dropped.
-        return Stream.generate(() -> find(name))
+        return Stream.generate(() -> tables.find(name))
                 .limit(2)
                 .takeWhile(Optional::isPresent)
                 .map(table -> table.orElseThrow().timeline().fresh().state())
@@ -190,7 +189,7 @@ public final class Server implements AutoCloseable {
         if (previous.isEmpty()) {
             return 0;
         }
-        HostedTable old = hosted(previous.get().tableId());
+        HostedTable old = tables.hosted(previous.get().tableId());
         if (!old.timeline().fresh().state().header().dropped()) {
             throw exists(name);
         }
@@ -200,27 +199,6 @@ public final class Server implements AutoCloseable {
     }
 
     private HostedTable open(String name) {
-        return find(name).orElseThrow(() -> noSuchTable(name));
-    }
-
-    private Optional<HostedTable> find(String name) {
-        HostedTable known = byName.get(name);
-        if (known != null && !known.timeline().known().state().header().dropped()) {
-            return Optional.of(known);
-        }
-        Optional<HostedTable> found = catalog.latest(name).map(entry -> hosted(entry.tableId()));
-        found.ifPresent(table -> {
-            table.timeline().known();
-            byName.put(name, table);
-        });
-        return found;
-    }
-
-    private HostedTable hosted(String id) {
-        return byId.computeIfAbsent(id, unused -> new HostedTable(host, id)).started();
-    }
-
-    private HostedTable alreadyHosted(String id) {
-        return Optional.ofNullable(byId.get(id)).orElseThrow(Succession::notLeading);
+        return tables.find(name).orElseThrow(() -> noSuchTable(name));
     }
 }
