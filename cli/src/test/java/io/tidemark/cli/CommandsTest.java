@@ -219,6 +219,22 @@ class CommandsTest {
     }
 
     @Test
+    void aLocalClusterWithNoWorkersStillBuilds() {
+        Shell local = new Shell(folder, Map.of());
+        String dir = " --dir '" + folder.resolve("alone") + "'";
+        local.ok("cluster up --workers 0" + dir);
+        try {
+            local.ok("table create alone --from parcels.csv" + dir);
+            local.ok("write alone parcels.csv" + dir);
+            local.ok("index create alone postcode --detach" + dir);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> local.ok("index list alone" + dir).out().contains("ready"));
+        } finally {
+            local.ok("cluster down" + dir);
+        }
+    }
+
+    @Test
     void theJavaExampleRuns() throws IOException, InterruptedException {
         ProcessBuilder example = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -36,7 +36,10 @@ final class UpCommand implements Runnable {
     @Option(names = "--servers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int servers = 1;
 
-    @Option(names = "--workers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}. They share the cores.")
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Default: ${DEFAULT-VALUE}. They share the cores. With 0, the servers do their work.")
     private int workers = 1;
 
     @Option(
@@ -80,6 +83,7 @@ final class UpCommand implements Runnable {
         ClusterOptions.Builder options = ClusterOptions.builder(dir)
                 .servers(servers)
                 .workers(workers)
+                .serversWork(workers == 0)
                 .serverJvmOptions(jvmOptions)
                 .workerJvmOptions(jvmOptions)
                 .nodeArguments(nodeArguments);

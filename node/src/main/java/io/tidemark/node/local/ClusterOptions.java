@@ -27,6 +27,7 @@ public final class ClusterOptions {
     final Path dir;
     final Group servers = new Group();
     final Group workers = new Group();
+    boolean serversWork;
     final List<String> allowed = new ArrayList<>();
     final List<String> nodeArguments = new ArrayList<>();
     final Map<String, String> environment = new HashMap<>();
@@ -55,6 +56,12 @@ public final class ClusterOptions {
 
         public Builder servers(int count) {
             options.servers.count = atLeast(1, count, "number of servers");
+            return this;
+        }
+
+        /** Whether the servers run tasks too. */
+        public Builder serversWork(boolean work) {
+            options.serversWork = work;
             return this;
         }
 

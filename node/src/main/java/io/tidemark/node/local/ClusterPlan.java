@@ -75,7 +75,15 @@ final class ClusterPlan {
         }
         command.addAll(group.jvmOptions);
         command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
-        command.addAll(List.of("--name", name, "--role", role, "--listen", address, "--dir", dir));
+        command.addAll(List.of(
+                "--name",
+                name,
+                "--role",
+                !worker && options.serversWork ? "both" : role,
+                "--listen",
+                address,
+                "--dir",
+                dir));
         command.addAll(List.of("--store", options.store));
         options.allowed.forEach(uri -> command.addAll(List.of("--allow", uri)));
         if (worker) {
