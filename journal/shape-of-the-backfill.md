@@ -1,0 +1,62 @@
+# The shape of the backfill
+
+A backfill sorts pieces of the table, writes them to the store, and merges them by key range. Three other shapes looked as if they
+might be faster. I built each on the same reader, sorter and encoder, and timed them in one process with no timeline:
+`BuildAlternatives` and `PartitionFirst` in `format`'s tests. They landed in `c78c886`, were timed at `a6785d7`, and have been removed.
+
+The table has 100 million narrow rows, in 16 pieces and 13 ranges, on 8 threads pinned to 8 cores of a 32-core AMD EPYC virtual machine.
+Two other benchmarks ran on other cores. The store's files were in memory. *MinIO* holds pieces and output, on cores of its own.
+*Delayed* is the folder store with 30 ms (p99 150 ms) added to every request, those for the table's files included. Figures are
+seconds: the median and range of three rounds, after one to warm up.
+
+| Index | Design | Folder | MinIO | Delayed |
+| --- | --- | --- | --- | --- |
+| shipment_id | **sort, then merge through the store** | 2.49 (2.02-2.76) | 2.51 (2.39-2.63) | 3.02 (3.00-3.15) |
+| | partition first | 3.31 (2.73-3.48) | 4.09 (3.28-5.23) | 4.36 (3.22-4.49) |
+| | pieces stay in memory | 2.23 (1.80-2.36) | 2.27 (2.26-2.44) | 2.60 (2.57-2.78) |
+| postcode | **sort, then merge through the store** | 2.43 (2.37-2.72) | 2.69 (2.48-2.86) | 3.84 (3.69-3.95) |
+| | partition first | 5.75 (5.35-5.97) | 6.27 (6.25-6.90) | 6.53 (6.00-6.79) |
+| | pieces stay in memory | 2.04 (2.00-2.04) | 2.09 (1.97-2.18) | 3.12 (3.06-3.22) |
+| both | **one after the other** (the sum) | 4.92 | 5.20 | 6.86 |
+| | one pass | 5.00 (4.96-6.07) | 5.29 (5.19-5.55) | 6.08 (5.78-6.40) |
+
+## Partitioning first
+
+Tasks deal unsorted entries into key ranges, and each range is then sorted once. It orders every row once where the chosen design orders
+it twice, so I expected it to win for hashes. It lost by a third to two thirds there, and took more than twice as long for postcodes
+on an undelayed store.
+
+Sorting first is what makes the shuffle small. A sorted piece takes 6.5 bytes a row for hashes and 3.1 for postcodes; unsorted entries take
+10 and about 12. And the second ordering is cheap: it happens inside the cache, and for postcodes it handles only each piece's distinct
+keys, a sixth of its rows. The rival had less tuning than the product, so the gap for hashes may overstate its loss. On the other hand
+it was spared real work: it cuts on a sample of one file and never splits a heavy value. A true one would need a pass of sampling before
+it could start, where sorted pieces give their samples for nothing.
+
+## Worker to worker
+
+*Pieces stay in memory* is the most that a direct shuffle could gain: no store, and a network that costs nothing. It saves 10 to 14% for
+hashes and 16 to 22% for postcodes. I did not build the network part, which could only lower that.
+
+Against it stands recovery. Every range needs every piece, so a worker that dies during the merge takes its share of *all* unfinished
+ranges' input with it, and the merge stalls until its pieces are sorted again. If every worker dies near the end, a whole segment's sorting
+is lost, which is three quarters of its time. Through the store only running tasks are lost. Workers would also have to keep and serve 6.5 bytes a row,
+and reach each other. A sixth of the time is a fair price for not doing any of that. The sum changes if the store's bandwidth is the limit,
+since the shuffle is a third of a hash build's bytes; these runs don't cover that case.
+
+## One pass for several indexes
+
+Parquet keeps columns apart, so two indexes on different columns share only a footer and the task's start. On the folder store and on MinIO
+one pass gained nothing. With delay it gained 11%, by having more requests in flight, which two builds that run side by side also have
+if there are slots for both. It would tie together builds that are planned, throttled and aborted apart, and double a task's memory. So each
+index has its own pass.
+
+## Sizes of pieces and ranges
+
+The first version gave every task 4 million rows. A piece stores each distinct key once, so larger ones should be cheaper: 100 million postcodes
+take 325 ns a row in pieces of 0.4 million and 165 in pieces of 8.4 million (one thread's time, on a busy machine). But pieces of 12.6 million
+were no faster end to end than those of 4 million (6.3 s against 6.1 s for 300 million rows, with a neighbour on other cores), and needed 8.9 GB
+where those needed 6.5. Pieces now have up to 8.4 million rows, and shrink towards the end of the backfill so that no slot waits long for the last one.
+
+With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
+time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least
+32,768 entries a read, unless that would leave slots idle.
