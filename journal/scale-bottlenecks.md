@@ -1,0 +1,69 @@
+# What broke as tables, commits and workers grew
+
+The plan was to go from one machine to many. No other machines could be had, so everything below was found on one, most of
+it while other work overloaded it. That hid small effects, but it made anything that grew with the square of something show
+early. Current figures are in [docs/performance/scale.md](../docs/performance/scale.md).
+
+## Settling read every commit once for every four files
+
+**Seen:** on 200 million rows the first round of settling was unfinished after seven minutes, with 24 million keys in the
+tail. Workers used half a core each, MinIO all four of its own. Thread dumps showed every task reading key sets.
+
+**Cause:** a hash hit must be confirmed against the real key. Hits were confirmed for each group of 512,000 rows, and a
+group's hits are spread over nearly all commits. A round therefore cost up to (rows / 512,000) x (parts in the tail) small
+reads, and a late round made the next one dearer.
+
+| Option | Reads, by arithmetic, for 200 million rows and 4,400 parts | Verdict |
+| --- | --- | --- |
+| As it was | up to 1.7 million | 144,000 were counted on one worker of four before the run was stopped |
+| Confirm for each 512,000 *hits* | up to 110,000: tasks x parts | Taken. The same job then kept its tail at 1.6 million keys, though with twice the cores for MinIO. |
+| Keep the key sets in the worker's cache | 4,400 a worker | Added afterwards, for small key sets |
+| Trust a longer hash | none | Not built: a collision would delete a live row |
+
+The first guess was wrong: lookups had saturated the store at the same time, and settling seemed merely starved. It stayed
+stuck after they had ended.
+
+## Queued tasks each held their own copy of the commit list
+
+Found by reading, not by a failure. A task was encoded when it was queued, and each settling task names all the commits of
+its round. For 240,000 files that is 3,750 tasks of some 0.8 MB: 3 GB in the sequencer's heap. Tasks are now encoded when
+they are leased, outside the board's lock. The bytes still cross the network; naming the list by one stored object would
+avoid that, and was not built.
+
+A round was also bounded only by its keys, so a backlog of 576,000 commits of ten keys made one round, named in full by each
+of 3,200 tasks. A round now takes at most 20,000 commits.
+
+## A restarted server took requests that it could not answer
+
+With 816,000 files the checkpoint is 92 MB. A restarted server answered `/health` after 4 s and then held requests for
+16 s while it loaded. It now gives 503 until its tables are loaded, so clients go elsewhere. Loading is no faster: the
+checkpoint is one stream, decoded by one thread of a cold JVM. Splitting it by file id is the next step.
+
+## A slow task's copy could be slow too
+
+With 300 workers, ten of them on a store with 500 ms a request, sorting took 12 s and merging 32 s. A slow task was run at
+most twice, so nothing rescued one whose copy also went to a slow worker. Up to three copies now run. That this caused the
+32 s is likely but was not shown: the machine was too busy for a fair comparison.
+
+## The benchmark was the bottleneck, twice
+
+- The first six-hour build in miniature asked for 200 commits a second through the JDK's HTTP client, on 8 cores shared with
+  the cluster at a load average of 200 to 300. The writers fell minutes behind (write p99 281 s), so the build overlapped only
+  122,000 commits. Both indexes were exact all the same. With Apache's blocking client, 14 cores and half the load,
+  267 commits a second had a p50 of 9 ms.
+- A thousand workers in one process shared one connection pool. 3,300 threads queued for its lock, no heartbeat got through,
+  and the servers forgot all of them. Each now has its own, as separate machines would.
+
+The first of these also showed that "rows sorted twice" was measured wrongly. It was compared with the rows at the plan, but
+a long build skips files that expire first, which hid all repeated work. It is now compared with the rows that were recorded
+as sorted.
+
+## Not fixed
+
+- A throttled build still waits out the time for files that have expired, and its progress stands still meanwhile.
+- After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
+  a second, their p50 was 2.4 s in the five seconds that were timed.
+- One verification of 56 million rows with a similar tail had not ended after 55 s, on 2 GB heaps at a load average of 190, and
+  was stopped. The same job verified in 19 s when it was run again. The cause is unknown.
+- At 267 commits a second, merging lagged just after all nodes had been killed: 83 and 127 runs when the build ended, and
+  6 and 7 a minute later.
