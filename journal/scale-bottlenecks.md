@@ -36,7 +36,9 @@ of 3,200 tasks. A round now takes at most 20,000 commits.
 ## A restarted server took requests that it could not answer
 
 With 816,000 files the checkpoint is 92 MB. A restarted server answered `/health` after 4 s and then held requests for
-16 s while it loaded. It now gives 503 until its tables are loaded, so clients go elsewhere. Loading is no faster: the
+16 s while it loaded. It now gives 503 until its tables are loaded, so clients go elsewhere. The wait is capped at 30 s: the
+history check, with a checkpoint every 20 slots, showed starts of up to 36 s, probably because the log was trimmed as fast as
+the new server read it. Loading is no faster: the
 checkpoint is one stream, decoded by one thread of a cold JVM. Splitting it by file id is the next step.
 
 ## A slow task's copy could be slow too

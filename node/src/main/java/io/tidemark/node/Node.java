@@ -27,6 +27,7 @@ import io.tidemark.store.wrapper.DelayedStore;
 import io.tidemark.store.wrapper.HedgedStore;
 import io.tidemark.store.wrapper.NearStore;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
 /** One running node: a store, the engine's server or worker or both, and HTTP in front of them. */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    /** One table that is slow to load must not keep the server from all the others. */
+    private static final Duration LONGEST_TABLE_LOAD = Duration.ofSeconds(30);
+
     private static final int HEAP_SHARE_OF_REQUESTS = 8;
 
     /** What to stop, the last started first. */
@@ -123,7 +127,7 @@ public final class Node implements AutoCloseable {
             Server server = new Server(context, url, imports);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
-            server.openTables();
+            scheduler.awaitDone(scheduler.start(server::openTables), LONGEST_TABLE_LOAD);
             server.start();
             metrics.watch(server, url);
             routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
