@@ -42,7 +42,8 @@ class Cluster:
     def __init__(self, program: Path, folder: Path, separate: bool) -> None:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
-        self.lake = folder / "lake"
+        self.lake = str(folder / "lake")
+        self.client_environment: dict[str, str] = {}
         self.network = Network() if separate else None
         self.store_disk: Disk | None = None
         self._program = program
@@ -59,11 +60,13 @@ class Cluster:
 
     @contextlib.asynccontextmanager
     async def running(self, store: str, servers: int, workers: int) -> AsyncIterator[None]:
-        self.lake.mkdir(parents=True)
+        Path(self.lake).mkdir(parents=True)
         with self._cleanup:
             if store == "s3":
                 self._minio_port = next(self._ports)
-                self._environment |= self._cleanup.enter_context(minio(self._folder, self._minio_port))
+                self.client_environment = self._cleanup.enter_context(minio(self._folder, self._minio_port))
+                self._environment |= self.client_environment
+                self.lake = f"s3://{BUCKET}/lake"
             elif self.network:
                 self.store_disk = Disk(self._folder / "store")
             self.servers = [await self._start_node("server", number) for number in range(servers)]

@@ -15,7 +15,7 @@ BUCKET = "history"
 
 @contextlib.contextmanager
 def minio(folder: Path, port: int) -> Iterator[dict[str, str]]:
-    """Yields its credentials as environment variables."""
+    """Yields its address and credentials as environment variables."""
     user, secret, address = "history", secrets.token_hex(16), f"127.0.0.1:{port}"
     environment = os.environ | {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": secret}
     environment |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
@@ -30,6 +30,6 @@ def minio(folder: Path, port: int) -> Iterator[dict[str, str]]:
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"Cannot start MinIO. See {log.name}.")
                 time.sleep(0.2)
-            yield {"AWS_ACCESS_KEY_ID": user, "AWS_SECRET_ACCESS_KEY": secret}
+            yield {"AWS_ENDPOINT_URL": f"http://{address}", "AWS_ACCESS_KEY_ID": user, "AWS_SECRET_ACCESS_KEY": secret}
         finally:
             process.kill()

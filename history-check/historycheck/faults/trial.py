@@ -1,6 +1,7 @@
 """A whole trial on this machine: a cluster, the recording clients in a process of their own, and faults."""
 
 import asyncio
+import os
 import signal
 import sys
 from argparse import Namespace
@@ -21,7 +22,13 @@ async def trial(folder: Path, options: Namespace) -> None:
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
         clients = await asyncio.create_subprocess_exec(
-            sys.executable, "-m", "historycheck", "record", *arguments, stdout=asyncio.subprocess.PIPE
+            sys.executable,
+            "-m",
+            "historycheck",
+            "record",
+            *arguments,
+            stdout=asyncio.subprocess.PIPE,
+            env=os.environ | cluster.client_environment,
         )
         try:
             assert clients.stdout

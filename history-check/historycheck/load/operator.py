@@ -1,7 +1,6 @@
 """The operator's calls: builds that are throttled, aborted and dropped, and compaction and cleanup on demand."""
 
 import itertools
-import time
 
 from ..record import Call, Json
 from .session import Client, Index, Session
@@ -67,7 +66,6 @@ class Builder(Client):
     def _change(self, kind: str, request: Json, index: Index) -> Call:
         while (call := self.call(kind, request, index.note())).unknown:
             self._doubtful_names.add(index.name)
-            time.sleep(0.1)
         return call
 
 

@@ -67,12 +67,14 @@ class Client:
         if call.ok:
             self.session.latest_instant = max(self.session.latest_instant, call.reply.get("instant", 0))
             self.session.oldest_instant = max(self.session.oldest_instant, call.reply.get("oldest_instant", 0))
+        elif call.unknown:
+            time.sleep(0.1)
         return call
 
     def insist(self, kind: str, request: Json, note: Json | None = None, server: str | None = None) -> Call:
         """Repeats a call until its outcome is known."""
         while (call := self.call(kind, request, note, server)).unknown:
-            time.sleep(0.1)
+            pass
         return call
 
     def rest(self, mean_seconds: float) -> bool:

@@ -68,7 +68,6 @@ class Writer(Client):
             self._race(request)
         call = self.call("commit", request, server=self._home)
         while call.unknown:
-            time.sleep(0.1)
             if batch.contents and not self.table.forgets_requests and self.random.random() < 0.2:
                 request = request | {"parts": [self._upload(content) for content in batch.contents]}
             call = self.call("commit", request)
