@@ -44,6 +44,11 @@ final class BuildCommand extends ScenarioCommand {
     @Option(names = "--ready-seconds", description = "At the end, time commits for this long with every index ready.")
     int readySeconds;
 
+    @Option(
+            names = "--idle-seconds",
+            description = "The first idle window. Later ones are as long as the last build. Default: ${DEFAULT-VALUE}.")
+    int idleSeconds = 10;
+
     @Override
     Function<Trial, Report> scenario() {
         if (repeats < 1 || warmups < 0 || checks < 0) {
@@ -54,6 +59,13 @@ final class BuildCommand extends ScenarioCommand {
         List<List<IndexKind>> rounds =
                 together ? List.of(kinds) : kinds.stream().map(List::of).toList();
         return new BuildScenario(
-                rounds, warmups, repeats, minCommits, maxRowsPerSecond, checks, Duration.ofSeconds(readySeconds))::run;
+                rounds,
+                warmups,
+                repeats,
+                minCommits,
+                maxRowsPerSecond,
+                checks,
+                Duration.ofSeconds(idleSeconds),
+                Duration.ofSeconds(readySeconds))::run;
     }
 }

@@ -24,6 +24,7 @@ public record BuildScenario(
         int minCommits,
         long maxRowsPerSecond,
         int checks,
+        Duration firstIdleWindow,
         Duration readyWindow) {
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration SETTLE = Duration.ofSeconds(1);
@@ -53,7 +54,7 @@ public record BuildScenario(
         if (trial.ingesting()) {
             trial.idle(WARM_UP);
         }
-        Duration pause = WARM_UP;
+        Duration pause = firstIdleWindow;
         List<IndexBuild.Result> builds = new ArrayList<>();
         List<Window> idle = new ArrayList<>();
         List<IndexKind> standing = List.of();
