@@ -53,7 +53,7 @@ index has its own pass.
 ## Sizes of pieces and ranges
 
 The first version gave every task 4 million rows. A piece stores each distinct key once, so larger ones should be cheaper: 100 million postcodes
-take 325 ns a row in pieces of 0.4 million and 165 in pieces of 8.4 million (one thread's time, on a busy machine). But pieces of 12.6 million
+take 292 ns a row in pieces of 0.4 million and 165 in pieces of 8.4 million (one thread's time, on a busy machine). But pieces of 12.6 million
 were no faster end to end than those of 4 million (6.3 s against 6.1 s for 300 million rows, with a neighbour on other cores), and needed 8.9 GB
 where those needed 6.5. Pieces now have up to 8.4 million rows, and shrink towards the end of the backfill so that no slot waits long for the last one.
 
