@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a server knows of one worker. Guarded by the board. */
 final class Seat {
-    private static final int QUICK_TASKS = 2;
+    /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
+private static final int LEAST_QUICK_TASKS = 2;
 
     record Lease(Ticket ticket, long startNanos) {}
 
@@ -29,7 +30,7 @@ final class Seat {
         return leases.values().stream()
                         .filter(lease -> (lease.ticket().group.lane == Lane.QUICK) == quick)
                         .count()
-                < (quick ? QUICK_TASKS : slots);
+                < (quick ? Math.max(LEAST_QUICK_TASKS, slots) : slots);
     }
 
     boolean runs(Ticket ticket) {
