@@ -10,8 +10,9 @@ Seeds change their meaning with every change to the product, so each bug is give
 | A column's record lands, and the reply to the put is slow. A follower shows the column, a writer registers a file that has it, and the sequencer checks the file against its own older state. | A valid commit was rejected as `invalid`. | 2 in 8,000 | A rejected commit is repeated if the confirmed schema is not the one that it was checked against. |
 | A writer uploads after a dropped table's objects have been deleted. | The objects stayed until a server restarted. | 12 in 467, once tables were dropped under faults | Servers sweep a dropped table again after 10 s, and then at doubling intervals of up to a day. |
 | A lookup asks for two record keys that share a hash. The tail shows that one is deleted, which leaves one key, so the shortcut for hot keys applies: keep only the newest candidate. That was the deleted key's row, and it passed the check because it matched the lookup as a whole. | **A missing row.** It came with a speed-up, after 26,500 seeds had passed without it. | 1 in 685 | The shortcut applies only when the lookup itself names one key. |
+| A server shuts down, and the delete of its directory entry is delayed until after it has restarted and added the entry again. Workers drop it, while it goes on sequencing. | No build, settling or cleanup made progress until the next restart. Answers stayed right. | 1 in about 60,000 | A server looks for its entry every 10 s, and adds it if it is gone. |
 
-Two of the six have one cause: **a sequencer's own state is not the log's end.** It can be behind its successor, and even
+Two of the seven have one cause: **a sequencer's own state is not the log's end.** It can be behind its successor, and even
 behind its own followers. The log already confirmed every refusal made under the lock. Errors raised before or beside the
 lock needed the same.
 

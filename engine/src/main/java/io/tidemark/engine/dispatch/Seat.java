@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What a server knows of one worker. Guarded by the board. */
 final class Seat {
     /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
-private static final int LEAST_QUICK_TASKS = 2;
+    private static final int LEAST_QUICK_TASKS = 2;
 
     record Lease(Ticket ticket, long startNanos) {}
 

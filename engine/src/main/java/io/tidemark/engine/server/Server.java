@@ -45,6 +45,12 @@ public final class Server implements AutoCloseable {
 
     public void start() {
         directory.add(host.url());
+        // The leaving of an earlier server at this address may land after this one has joined.
+        host.lifetime().repeat("Staying in the directory", DISCOVERY_INTERVAL, () -> {
+            if (!directory.urls().contains(host.url()) && host.lifetime().alive()) {
+                directory.add(host.url());
+            }
+        });
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, this::openTables);
     }

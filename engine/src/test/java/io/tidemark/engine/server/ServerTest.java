@@ -20,6 +20,7 @@ import io.tidemark.engine.job.Garbage;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.Condition;
 import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.engine.worker.Worker;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
@@ -152,6 +153,12 @@ class ServerTest {
         first.createTable(new TableDefinition("t", old.schema(), Retention.DEFAULT));
         assertThat(second.table("t").id()).isNotEqualTo(old.id());
         assertThat(store.list(old.paths().uploads(), 1)).isEmpty();
+    }
+
+    @Test
+    void aServerReturnsToTheDirectoryAfterALateDelete() {
+        new ServerDirectory(store).remove("first");
+        await().atMost(PATIENCE).until(() -> second.serverUrls().contains("first"));
     }
 
     private void write(Server server, boolean aware) {
