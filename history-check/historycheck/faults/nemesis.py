@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 
+from ..load.tables import tables
 from ..record import Fault, add_fault, now
 from .cluster import Cluster, get
 from .harm import harm, is_possible
@@ -20,6 +21,7 @@ class Nemesis:
         self._cluster = cluster
         self._folder = folder
         self._random = Random(seed)
+        self._tables = tables(seed)
         self._stopped: set[Node] = set()
         self._names = [name for name in names or KINDS if is_possible(cluster, KINDS[name])]
         if names and names != self._names:
@@ -71,6 +73,5 @@ class Nemesis:
         """That of some table, or any server if the cluster cannot say."""
         servers = self._cluster.servers
         asked = self._random.choice([node for node in servers if node not in self._stopped] or servers)
-        names = (await get(f"{asked.url}/v1/tables")).get("tables")
-        table = await get(f"{asked.url}/v1/tables/{self._random.choice(names)}") if names else {}
+        table = await get(f"{asked.url}/v1/tables/{self._random.choice(self._tables).name}")
         return next((node for node in servers if node.peer_url == table.get("sequencer")), asked)

@@ -28,8 +28,7 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
     recorder = Recorder(folder)
     api = Api(recorder, os.environ.get("TIDEMARK_TOKEN"))
     run = Run(api, servers, Lake(lake) if lake else None, seed, rate, deadline=now() + _PATIENCE_SECONDS)
-    prefix = f"history_{seed}"
-    sessions = [Session(run, table) for table in tables(prefix)]
+    sessions = [Session(run, table) for table in tables(seed)]
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
@@ -43,7 +42,7 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
-        _together(run, [end_load, partial(recycle, run, prefix), *clients])
+        _together(run, [end_load, partial(recycle, run), *clients])
         _together(run, (partial(audit, builder) for builder in builders))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))

@@ -4,12 +4,12 @@ import itertools
 
 from ..record import Json
 from .session import Client, Run, Session
-from .tables import Table
+from .tables import Table, name_prefix
 from .writer import Writer
 
 
-def recycle(run: Run, prefix: str) -> None:
-    names = (f"{prefix}_again_{number}" for number in itertools.count())
+def recycle(run: Run) -> None:
+    names = (f"{name_prefix(run.seed)}_again_{number}" for number in itertools.count())
     name = next(names)
     for life in itertools.count():
         table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)

@@ -83,8 +83,13 @@ def public_name(name: str) -> str:
     return name.partition("#")[0]
 
 
-def tables(prefix: str) -> list[Table]:
+def name_prefix(seed: int) -> str:
+    return f"history_{seed}"
+
+
+def tables(seed: int) -> list[Table]:
     """Only the table with no key forgets requests: there a commit that stays unknown supersedes nothing."""
+    prefix = name_prefix(seed)
     return [
         Table(f"{prefix}_shipments", ["id"], 3000, retain_seconds=8, request_seconds=86400, most_rows_per_part=30),
         Table(f"{prefix}_events", ["id", "seq"], 600, retain_seconds=90, request_seconds=86400, most_rows_per_part=10),

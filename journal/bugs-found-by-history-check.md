@@ -1,0 +1,41 @@
+# What the history check found
+
+The simulation runs the real engine, but not HTTP, the S3 client, the folder store, the disk cache or real threads. The history
+check covers those, and was written from the promises and the manual alone, so that it shares no misreading with the code. Its
+current results are in [docs/promises.md](../docs/promises.md#results).
+
+## Findings
+
+It has found no lost or doubled commit and no wrong answer. It first ran after the simulation's
+[bugs](bugs-found-by-simulation.md) had been fixed, so that is not evidence that it would have found those.
+
+| Finding | How it showed | Outcome |
+| --- | --- | --- |
+| A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | The wait is capped at 30 s. The cause was inferred, not isolated. |
+| A locked step can take over a second | `lock_ms` reached 4.1 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |
+
+## A false alarm
+
+The judge once blamed two `invalid` replies to lookups. Each had waited 12 to 16 s on a frozen server, while its index was
+dropped and the name given to a new index, which the condition or the page token did not fit. The refusals were right. The
+judge already left such overtaken calls out of its other rules, and `05369d0` made it do so here, with a test that `invalid`
+is still a violation otherwise.
+
+## Does it have teeth?
+
+- The self-test doctors a sound record in over 40 ways, and each must break the right promise. A record that leaves a promise
+  untested fails too.
+- With the nodes run under `eatmydata`, which makes fsync do nothing, `--separate --store folder --fault power-cut-all` failed:
+  tables were gone after the cut. Give such a wrapper as `--program`.
+- Every power cut first writes a file with no fsync, and the check stops if that survives.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| How to order commits | Search for a legal order, as a linearizability checker does; or take the instants that replies give | The instants, checked against real time. The search is exponential in concurrent writes, and the promises are stated in instants anyway. A record of 60,000 calls is judged in seconds. |
+| A commit that stays unknown | Allow any subset of such commits; or resolve them | Clients repeat until there is an outcome. Only the table with no key forgets request ids, and there a commit supersedes nothing, so its first sighting places it exactly enough. |
+| Registered files | Have the cluster write them; a Parquet library; a writer of our own | 70 lines of our own. The check needs no install, and its input owes nothing to the system under test. |
+| A store that is away | Stop MinIO; or a proxy for each node | Proxies. They can hold one node's put and deliver it after the node has died, which stopping the store cannot. |
+| Power cuts on one machine | SIGKILL; or shut down an ext4 image without flushing | The image. SIGKILL keeps the page cache, so it tests no fsync. |
+| How many faults at once | Two or three | Two. With three, on a busy machine, 73% of all calls got no reply or 503, and a cluster that is down gives no answers to judge. |
