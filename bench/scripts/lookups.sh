@@ -46,8 +46,8 @@ case $experiment in
       --lookup-seconds 18
     ;;
   standing)
-    "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 200000000 --server-heap-mib 1536 \
-      --worker-heap-mib 3072 --early-commits 1 --late-commits 1100 --keys-per-second 10 --postcodes-per-second 0.1 \
+    "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 100000000 --server-heap-mib 1536 \
+      --worker-heap-mib 3072 --early-commits 1 --late-commits 1000 --keys-per-second 10 --postcodes-per-second 0.1 \
       --lookup-seconds 1 "$@"
     ;;
   tail)

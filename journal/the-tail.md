@@ -1,0 +1,49 @@
+# The tail
+
+Writers upsert blind, so until settling has run, only the commits' own keys can say that a row is dead. That is 18 million
+keys at the normal rate and ten times that at peak. Every candidate of a lookup asks the tail once, and so does every row
+of a scan or of a settling round.
+
+## Three ways to hold it
+
+`bin/tidemark bench tail --alternatives` builds all three: 2,000 commits of 9,000 UUID keys, one run on a quiet 32-vCPU EPYC.
+
+| | Bytes a key | Build, a key | Miss | Hit |
+| --- | ---: | ---: | ---: | ---: |
+| One sorted array of hashes for each commit | 8.5 | 52 ns | 451 µs | 252 µs |
+| A hash map of the real keys, latest write only | 184 | 884 ns | 0.48 µs | 0.73 µs |
+| **Merged arrays of hashes** | 8.5 | 98 ns | 1.8 µs | 22 µs |
+| The same with one Bloom filter | 10.5 | 103 ns | 0.18 µs | 22 µs |
+
+One array a commit needs no merging, but 10,000 candidates would take 4.5 s. The map is the fastest at hits and would need
+33 GB at peak; it also keeps too little, because older instants and vectors need the *first* write after a given place.
+
+So an entry is one long: 41 bits of hash, then the write's ordinal in its segment. A key's writes lie together in write
+order, and the first after any place is one binary search, however hot the key. The price is the hit: its real key must be
+confirmed, which decompresses a block of 256 keys. Hits are confirmed in bulk, sorted by commit, so that cost is shared.
+A 128-bit hash with no confirmation would be simpler, but it doubles the memory and leaves deletion to chance.
+
+The filter is built only for scans and settling. A server's tail changes with every commit, and a lookup saves under 2 µs.
+
+## What went wrong
+
+- **Merging the latest pair first** is quadratic in a backlog: each commit is merged into one growing segment. The benchmark
+  showed 29 segments where there should have been 10. Now the smallest pair goes first.
+- **Confirming for every 512,000 rows** made a settling round read from nearly every commit each time: over 500,000 requests
+  on 200 million rows. It now waits for 512,000 *hits*, and small key sets stay cached.
+- **Caching single blocks of keys** cost two requests for a cold hit, the directory and the block. A commit's key set is about
+  200 KB, so it is read whole.
+
+## Hot keys
+
+We expected the tail to be enough: if it has a key's last write, that is the only candidate. But after each round of
+settling, lookups at older instants fall back to the index, where a hot key has all its versions. With 100,000 of them a
+lookup took 23 ms (p50, on a busy machine), spent on sorting addresses and reading 1,000 vectors.
+
+An upsert supersedes every row of its key at a lower address. So the highest candidate from an upserting commit displaces the
+rest, and only its key is confirmed; if that fails, the lookup is done again the long way. That gave 3.0 ms on the same
+machine. Stopping at the first live row would have been wrong, because a first import may hold duplicates.
+
+The first version took the shortcut whenever one key was *left* after the tail had answered the others. The simulation
+(seed 685) found two keys of one `in` with the same hash, where a row of one displaced the other. It now needs the whole
+lookup to be for one key.
