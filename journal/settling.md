@@ -1,0 +1,48 @@
+# Settling: read every key, or ask the index
+
+A round of settling finds the rows that a few million new keys supersede. Reading every file's key column always works, and
+costs the same for one new key as for twenty million: 21 bytes a row, so 630 GB a round on 30 billion rows.
+
+The record-key index holds the same information in 6.6 bytes a row, sorted by hash, but only as candidates.
+
+## What was built
+
+Vectors are replaced file by file, while the index is divided by hash, so going through the index takes two steps. Tasks
+first look the round's hashes up in shards of a run, and return *suspects*: positions by file. The usual tasks then fetch
+only those rows' keys and apply the usual rule, so a false hit can cost a read but never a row. A file with no suspect is
+not opened. One with more than a suspect for every 1,024 rows is read in full, which also bounds what passes through the
+sequencer. Small runs and debt are always read in full: recent files are where most updates land.
+
+Both ways stay in the product. `settle_rows_per_key` chooses for each run.
+
+## Measured
+
+100 million narrow rows, the standard ingest, a folder store, and about 280 commits with two requested rounds of upkeep. The
+two ran at once on 8 vCPUs each of a busy machine, once. Totals are for the server and the worker, compaction included.
+
+```sh
+bin/tidemark bench soak --rows 100000000 --early-commits 1 --late-commits 290 --upkeep-seconds 10 \
+  --keys-per-second 10 --postcodes-per-second 0 --lookup-seconds 1 --node-arg=--set=settle_rows_per_key=40
+```
+
+| | Keys settled | CPU s | GB read | Requests |
+| --- | ---: | ---: | ---: | ---: |
+| Through the index (40) | 1.7 million | 71 | 5.2 | 47,000 |
+| Every key (1,000,000) | 1.9 million | 95 | 6.3 | 11,000 |
+
+We had guessed a gain of three times in bytes and more in CPU. At this size, about 110 rows for each key of a round, it is a
+quarter of the CPU for four times the requests, which on S3 would be a loss. The likely reason is that each file has dozens of
+suspects, and each costs a page. The gain should grow with the table, because suspects thin out: at 30 billion rows a
+five-minute round has about two for each file. That is arithmetic, not a measurement.
+
+The default of 40 was chosen before this measurement and is probably too low; a few hundred looks right.
+
+A first comparison, with rounds on their own schedule, seemed to show a third less CPU. It was worthless: one side had
+finished two rounds and the other one.
+
+## The pause that fed itself
+
+After a round, upkeep pauses four times as long as the round took, unless the tail has 20 million keys. At 400 tiny commits a
+second that count was never reached, while each pause made the next round, and so the next pause, longer. The first soak
+ended with about 120,000 commits unsettled, lookups of 2 to 4 s, and two servers out of memory. Now 2,500 commits also count
+as a long tail. The same heap histogram showed 330 MB in Jetty's header caches, 100 KB for each of 3,300 connections, so those are off.
