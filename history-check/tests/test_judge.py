@@ -52,6 +52,7 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a build fails with no cause": ("more progress", status("failed", 3), 200, Promise.STATES_ARE_FINAL),
     "an index vanishes": ("still ready", {"error": "not_found"}, 404, Promise.STATES_ARE_FINAL),
     "progress is lost": ("more progress", status("building", 1), 200, Promise.DURABLE_PROGRESS),
+    "a creation collides with itself": ("plan j", {"error": "exists"}, 409, Promise.HONEST_ERRORS),
     "an object is gone": ("scan", {"error": "damaged"}, 500, Promise.HONEST_ERRORS),
     "a known instant is called invalid": ("old lookup", {"error": "invalid"}, 400, Promise.HONEST_ERRORS),
     "a broken reply looks complete": ("scan", {"malformed": '{"rows": ['}, 200, Promise.HONEST_ERRORS),

@@ -49,6 +49,10 @@ def gather_builds(calls: list[Call]) -> list[Build]:
 def judge_build(build: Build, verdict: Verdict) -> None:
     _judge_states(build, verdict)
     _judge_serving(build, verdict)
+    for kind in ("create_index", "drop"):
+        if first := next((call for call in build.calls if call.kind == kind), None):
+            denied = first.error in ("exists", "not_found")
+            verdict.require(Promise.HONEST_ERRORS, not denied, first, "was the only such request, but got", first.reply)
     for call in build.undropped_calls:
         verdict.require(Promise.STATES_ARE_FINAL, call.error != "not_found", call, "lost an index that nobody dropped")
         if call.kind == "verify" and call.ok:
