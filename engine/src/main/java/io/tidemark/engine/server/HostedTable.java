@@ -7,6 +7,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DiscardRun;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.job.ReadPins;
@@ -119,6 +120,10 @@ final class HostedTable implements TableSource {
             try {
                 return attempt(command, inTime);
             } catch (TidemarkException e) {
+                // A repeat of a drop finds no table when an earlier try has landed.
+                if (e.code() == ErrorCode.NOT_FOUND && tries > 1 && command instanceof DropTable) {
+                    return timeline.fresh().state().instant();
+                }
                 if (e.code() != ErrorCode.UNAVAILABLE || !inTime.getAsBoolean()) {
                     throw e;
                 }

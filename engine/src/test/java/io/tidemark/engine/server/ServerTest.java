@@ -20,6 +20,7 @@ import io.tidemark.engine.job.Garbage;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.Condition;
 import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.engine.worker.Worker;
 import io.tidemark.format.part.PartKind;
@@ -33,6 +34,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -43,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +70,7 @@ class ServerTest {
     private final ObjectStore store = new MemoryStore();
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final Map<Long, String> model = new HashMap<>();
+    private final AtomicBoolean loseForwardedReply = new AtomicBoolean();
     private final Random random = new Random(1);
     private final Server first = startServer("first");
     private final Server second = startServer("second");
@@ -161,6 +165,15 @@ class ServerTest {
         await().atMost(PATIENCE).until(() -> second.serverUrls().contains("first"));
     }
 
+    @Test
+    void aDropWhoseReplyIsLostStillSucceeds() {
+        Server follower = first.table("t").leader().url().equals("first") ? second : first;
+        long before = follower.table("t").instant();
+        loseForwardedReply.set(true);
+        assertThat(follower.execute("t", new DropTable())).isGreaterThan(before);
+        assertThat(loseForwardedReply).isFalse();
+    }
+
     private void write(Server server, boolean aware) {
         write(server, aware, 100);
     }
@@ -198,7 +211,14 @@ class ServerTest {
         Transport direct = (url, message, timeout) -> Optional.ofNullable(reachable.get(url))
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
                 .handle(message);
+        Transport lossy = (url, message, timeout) -> {
+            byte[] reply = direct.call(url, message, timeout);
+            if (Smile.read(message, Message.class) instanceof Message.Forward && loseForwardedReply.getAndSet(false)) {
+                throw ErrorCode.UNAVAILABLE.error("The reply was lost");
+            }
+            return reply;
+        };
         return new NodeContext(
-                scheduler, store, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), TINY);
+                scheduler, store, new ReadCache(scheduler, 1 << 24), lossy, new SimpleMeterRegistry(), TINY);
     }
 }
