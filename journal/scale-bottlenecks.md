@@ -62,6 +62,8 @@ as sorted.
 
 ## Not fixed
 
+- Under ingest, a billion rows took 16.5 s on 12 worker cores and no less on 24. The build's yielding to commits is the suspect.
+  Running the same curve with `--quiet`, and watching `tidemark_build_share`, would tell.
 - A throttled build still waits out the time for files that have expired, and its progress stands still meanwhile.
 - After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
   a second, their p50 was 2.4 s in the five seconds that were timed.
