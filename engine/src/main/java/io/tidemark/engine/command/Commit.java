@@ -67,7 +67,20 @@ public record Commit(
             // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
             return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
         }
-        long instant = term.record(committed).instant();
+        long instant;
+        try {
+            instant = term.record(committed).instant();
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.EXPIRED) {
+                throw e;
+            }
+            // If only what this server uploaded for the commit has been voided, another try uploads it anew.
+            return term.confirmedState()
+                    .ledger()
+                    .judge(claim)
+                    .orElseThrow(
+                            () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
+        }
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
             term.board().commitTook(term.scheduler().since(startNanos));
         }

@@ -74,8 +74,9 @@ final class CommitLoader {
         checkDistinct("file", files);
     }
 
+    /** What the caller brought, without this server's own upload. */
     Ledger.Claim claim() {
-        return claim(true);
+        return claim(false);
     }
 
     private Ledger.Claim claim(boolean usedUpload) {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.format.run.Cut;
@@ -57,12 +58,24 @@ final class RunUpkeep {
         }
         term.scheduler().map(idleRuns(term.state()).stream().filter(due).toList(), 8, stored -> {
             if (claim(List.of(stored))) {
-                mergeClaimed(List.of(stored), effort.patience());
+                rewriteClaimed(stored, effort);
             } else if (effort != Effort.BACKGROUND) {
                 term.awaitCondition(() -> !merging.contains(stored.id()));
             }
             return stored;
         });
+    }
+
+    /** A run that has left its index meanwhile, or whose index is gone, needs no rewrite. */
+    private void rewriteClaimed(StoredRun stored, Effort effort) {
+        try {
+            mergeClaimed(List.of(stored), effort.patience());
+        } catch (TidemarkException e) {
+            Index current = term.confirmedState().indexes().get(index.id());
+            if (current != null && current.coverage().runs().containsKey(stored.id())) {
+                throw e;
+            }
+        }
     }
 
     private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {

@@ -15,6 +15,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Commit;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.job.Garbage;
 import io.tidemark.engine.read.Answer;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -172,6 +174,26 @@ class ServerTest {
         loseForwardedReply.set(true);
         assertThat(follower.execute("t", new DropTable())).isGreaterThan(before);
         assertThat(loseForwardedReply).isFalse();
+    }
+
+    @Test
+    void cleanupGoesOnWithoutAnIndexThatIsDroppedMeanwhile() {
+        long index =
+                first.execute("t", new CreateIndex(new IndexPlanned("a", "by_postcode", List.of("postcode"), null, 0)));
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").index("by_postcode").ready());
+        first.execute("t", new Compact(true));
+        worker.close();
+        Server leader = first.table("t").leader().url().equals("first") ? first : second;
+        await().atMost(PATIENCE).until(() -> leader.board().workers().isEmpty());
+
+        CompletableFuture<Long> clean = scheduler.fork(() -> first.execute("t", new Clean(0L, true)));
+        await().atMost(PATIENCE).until(() -> first.table("t").horizon() > index);
+        first.execute("t", new DropIndex(index));
+        try (Worker replacement = new Worker(context(), "replacement", 2)) {
+            replacement.start();
+            assertThat(scheduler.await(clean)).isGreaterThan(index);
+        }
     }
 
     private void write(Server server, boolean aware) {
