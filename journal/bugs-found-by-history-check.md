@@ -11,7 +11,7 @@ It has found no lost or doubled commit and no wrong row. It first ran after the 
 
 | Finding | How it showed | Outcome |
 | --- | --- | --- |
-| `clean` was answered `not_found` | Once in each of the two runs on separate machines: 404, `The index planned at instant 14606 has been dropped`. The table was there. Probably the round was working on an index that was dropped meanwhile. | Open. It harms no data, but fails the check when it occurs. |
+| `clean` was answered `not_found` | Once in each of the two runs on separate machines: 404, `The index planned at instant 14606 has been dropped`. The table was there. Probably the round was working on an index that was dropped meanwhile. | `c665d3a` lets the round go on when a run or its index has gone. `ServerTest` drops an index under a cleanup. |
 | A drop that worked was answered `not_found` | One `DELETE` of a table, sent once through a follower 0.3 s before the sequencer froze, dropped it and got 404. The follower's repeat of the forwarded command found no table. It was seen once in about 700 faults, and 120 aimed requests did not repeat it. | `0687f2e` answers such a repeat with success. No run is known to have hit that window since. The judge now also checks the first reply to an index's creation and drop. |
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
 | A locked step can take over a second | `lock_ms` reached 4.6 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |

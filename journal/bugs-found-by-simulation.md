@@ -11,8 +11,9 @@ Seeds change their meaning with every change to the product, so each bug is give
 | A writer uploads after a dropped table's objects have been deleted. | The objects stayed until a server restarted. | 12 in 467, once tables were dropped under faults | Servers sweep a dropped table again after 10 s, and then at doubling intervals of up to a day. |
 | A lookup asks for two record keys that share a hash. The tail shows that one is deleted, which leaves one key, so the shortcut for hot keys applies: keep only the newest candidate. That was the deleted key's row, and it passed the check because it matched the lookup as a whole. | **A missing row.** It came with a speed-up, after 26,500 seeds had passed without it. | 1 in 685 | The shortcut applies only when the lookup itself names one key. |
 | A server shuts down, and the delete of its directory entry is delayed until after it has restarted and added the entry again. Workers drop it, while it goes on sequencing. | No build, settling or cleanup made progress until the next restart. Answers stayed right. | 1 in about 60,000 | A server looks for its entry every 10 s, and adds it if it is gone. |
+| A server uploads the keys or entries for a commit, its clock jumps ahead, and cleanup voids that upload before the commit is decided. | The writer heard `expired` for a fresh request. Nothing was lost or doubled. | 1 in 97,000 | Only the caller's own parts and files can expire a request. Otherwise the server prepares it again. |
 
-Two of the seven have one cause: **a sequencer's own state is not the log's end.** It can be behind its successor, and even
+Two of the eight have one cause: **a sequencer's own state is not the log's end.** It can be behind its successor, and even
 behind its own followers. The log already confirmed every refusal made under the lock. Errors raised before or beside the
 lock needed the same.
 

@@ -36,7 +36,7 @@ Two changes to how zstd is used gave the rest:
 
 ## Page size
 
-Nanoseconds to decompress one value, zstd alone, best of nine, in two sessions:
+Nanoseconds to decompress one value, zstd alone, best of nine, in two runs:
 
 | Page | 8 KB | 16 KB | 32 KB | 64 KB |
 | --- | --- | --- | --- | --- |
