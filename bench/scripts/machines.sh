@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Runs one machine's part of a benchmark on separate machines, in the foreground: see docs/performance/scale.md.
+# Usage: machines.sh --log HOST:PORT --stores HOST:PORT,... [--servers HOST:PORT,...] [--workers HOST:PORT,...] PART
+#   store HOST:PORT DIR            the MinIO of the log, or of a share of the data
+#   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
+#   generate|build|job [FLAG]      that benchmark
+# Every machine needs the same AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and TIDEMARK_TOKEN.
+set -euo pipefail
+tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
+stores=() servers=() workers=()
+while [[ ${1:?Name a part} == --* ]]; do
+  case $1 in
+    --log) log=$2 ;;
+    --stores) IFS=, read -ra stores <<<"$2" ;;
+    --servers) IFS=, read -ra servers <<<"$2" ;;
+    --workers) IFS=, read -ra workers <<<"$2" ;;
+    *) echo "Unknown flag '$1'" >&2 && exit 2 ;;
+  esac
+  shift 2
+done
+part=$1
+shift
+
+# A bucket's name picks its endpoint, so each MinIO has its own.
+bucket() { echo "${1//[:.]/-}"; }
+place() { echo "s3://$(bucket "$1")/$2?endpoint=http://$1"; }
+
+# The layout of a cluster is fixed, so a fresh one on the same stores needs another prefix.
+prefix=${CLUSTER_PREFIX:-tidemark}
+node=(--store "$(place "${stores[0]}" "$prefix")" --log-store "$(place "${log:?Give --log}" "$prefix")")
+bench=()
+for store in "${stores[@]}"; do
+  [[ $store == "${stores[0]}" ]] || node+=(--data-store "$(place "$store" "$prefix")")
+  node+=(--allow "$(place "$store" files)")
+  bench+=(--data "$(place "$store" files)")
+done
+
+run_node() {
+  TIDEMARK_JAVA_OPTS="-XX:MaxRAMPercentage=60 -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $1 ${TIDEMARK_JAVA_OPTS:-}" \
+    exec "$tidemark" node --role "$part" --listen "$2" "${node[@]}" "${@:3}"
+}
+
+case $part in
+  store)
+    mkdir -p "$2/$(bucket "$1")"
+    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
+      MINIO_CALLHOME_ENABLE=off exec minio server --quiet --address "$1" "$2"
+    ;;
+  server) run_node -XX:+UseZGC "$@" ;;
+  worker)
+    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -Xmn$((64 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    ;;
+  generate)
+    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench generate "${bench[@]}" "$@"
+    ;;
+  build | job)
+    TIDEMARK_JAVA_OPTS="-XX:MaxRAMPercentage=60 -XX:+UseZGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" \
+      "${servers[@]/#/--url=http://}" "${workers[@]/#/--worker-url=http://}" "$@"
+    ;;
+  *)
+    echo "Unknown part '$part'" >&2
+    exit 2
+    ;;
+esac
