@@ -19,6 +19,14 @@ public final class Buffers {
         return SPARES.take(rounded, () -> new byte[rounded]);
     }
 
+    /** Exchanges a buffer for one of at least this length that starts with the same {@code used} bytes. */
+    public static byte[] grow(byte[] buffer, int used, int length) {
+        byte[] larger = take(length);
+        System.arraycopy(buffer, 0, larger, 0, used);
+        giveBack(buffer);
+        return larger;
+    }
+
     /** Takes back what {@link #take} gave, once. */
     public static void giveBack(byte[] buffer) {
         if (kept(buffer.length)) {

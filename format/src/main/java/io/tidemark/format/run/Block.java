@@ -16,6 +16,10 @@ abstract sealed class Block permits HashBlock, SortedBlock {
     /** Another block for the same thread, with which this one may share its scratch memory. */
     abstract Block sibling();
 
+    void clear() {
+        size = 0;
+    }
+
     /** Decodes at least the entries from one cut to the other. Bad bytes throw any runtime exception. */
     abstract void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to);
 

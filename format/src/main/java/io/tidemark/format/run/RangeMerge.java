@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
 public record RangeMerge(Cut from, @Nullable Cut to, List<Input> inputs) {
     /** The shards of one input run. */
     public record Input(Renumbering renumbering, List<ShardAddress> shards) {}
+
+    boolean isOnlyRange() {
+        return to == null && from.equals(Cut.START);
+    }
 }

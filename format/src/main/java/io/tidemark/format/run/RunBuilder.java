@@ -1,14 +1,17 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.format.key.KeyBatch;
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a one-shard run in memory, from the rows of one file in their order. For writers, whose files are small. */
 public final class RunBuilder {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private static final int LIKELY_BYTES_PER_ROW = 8;
+
     private final DirectoryBuilder directory;
-    private final EntrySorter sorter;
-    private final BlockEncoder encoder;
+    private @Nullable Workspace workspace;
+    private byte[] blocks = {};
     private int rows;
 
     public RunBuilder(Layout layout) {
@@ -17,24 +20,40 @@ public final class RunBuilder {
 
     RunBuilder(Layout layout, RunLimits limits) {
         directory = new DirectoryBuilder(layout, false);
-        sorter = EntrySorter.of(layout);
-        encoder = BlockEncoder.of(layout, this::append, limits, false);
+        workspace = Workspace.take(layout, limits, this::append);
     }
 
     public void add(KeyBatch keys) {
-        sorter.add(keys, 0, keys.count(), rows);
+        unfinished().sorter.add(keys, 0, keys.count(), rows);
         rows = Math.addExact(rows, keys.count());
     }
 
+    /** Ends the builder's use. */
     public EncodedShard finish() {
-        sorter.drainTo(encoder);
-        encoder.finish();
-        bytes.writeBytes(directory.seal());
-        return new EncodedShard(bytes.toByteArray());
+        Workspace ending = unfinished();
+        workspace = null;
+        blocks = Buffers.take(Math.multiplyExact(LIKELY_BYTES_PER_ROW, rows));
+        ending.finish();
+        byte[] sealed = directory.seal();
+        byte[] shard = Arrays.copyOf(blocks, directory.blockBytes() + sealed.length);
+        System.arraycopy(sealed, 0, shard, directory.blockBytes(), sealed.length);
+        Buffers.giveBack(blocks);
+        return new EncodedShard(shard);
+    }
+
+    private Workspace unfinished() {
+        if (workspace == null) {
+            throw new IllegalStateException("Cannot use a run builder after it has finished");
+        }
+        return workspace;
     }
 
     private void append(byte[] block, int length, int entries, Cut floor, Cut last) {
-        bytes.write(block, 0, length);
+        int used = directory.blockBytes();
+        if (blocks.length - used < length) {
+            blocks = Buffers.grow(blocks, used, Math.addExact(used, Math.max(length, used / 2)));
+        }
+        System.arraycopy(block, 0, blocks, used, length);
         directory.add(block, length, entries, floor, last);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Merges one key range of several runs. It moves through the range in windows that fit the CPU's cache, takes each
@@ -40,37 +41,43 @@ public final class RunMerger {
 
     /** Returns the range's shards in entry order, or none if it has no entry. */
     public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
-        List<MergeCursor> cursors = open(layout, range);
-        PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
-        cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
-        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
         try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, false)) {
-            EntrySorter sorter = EntrySorter.of(layout);
-            BlockEncoder encoder = writer.encoder();
-            do {
-                for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
-                    BlockStart passed = starts.remove();
-                    offer(starts, passed.cursor(), passed.block() + 1);
-                }
-                Cut bound = starts.isEmpty() ? range.to() : starts.element().floor();
-                cursors.forEach(cursor -> cursor.moveBelow(bound, sorter));
-                sorter.drainTo(encoder);
-            } while (!starts.isEmpty());
-            encoder.finish();
+            Workspace workspace = Workspace.take(layout, limits, writer);
+            moveWindows(open(layout, range, workspace), range, workspace);
+            workspace.finish();
             writer.endShard();
             return writer.shards();
         }
     }
 
-    private List<MergeCursor> open(Layout layout, RangeMerge range) {
+    private static void moveWindows(List<MergeCursor> cursors, RangeMerge range, Workspace workspace) {
+        PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
+        cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
+        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
+        do {
+            for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
+                BlockStart passed = starts.remove();
+                offer(starts, passed.cursor(), passed.block() + 1);
+            }
+            Cut bound = starts.isEmpty() ? range.to() : starts.element().floor();
+            cursors.forEach(cursor -> cursor.moveBelow(bound, workspace.sorter));
+            workspace.sorter.drainTo(workspace.encoder);
+        } while (!starts.isEmpty());
+    }
+
+    private List<MergeCursor> open(Layout layout, RangeMerge range, Workspace workspace) {
         List<Source> sources = range.inputs().stream()
                 .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
                 .toList();
         int chunkBytes = Math.min(MAX_CHUNK_BYTES, limits.mergeReadBytes() / Math.max(1, sources.size()));
-        Block first = Block.of(layout);
-        return scheduler.map(sources, PARALLEL_READS, source -> {
-            ShardReader shard = ShardReader.open(store, cache, limits, layout, source.address());
-            return new MergeCursor(store, scheduler, shard, source.renumbering(), range, chunkBytes, first.sibling());
+        List<Block> blocks = workspace.blocks(sources.size());
+        return scheduler.map(IntStream.range(0, sources.size()).boxed().toList(), PARALLEL_READS, number -> {
+            Source source = sources.get(number);
+            ShardReader shard = range.isOnlyRange()
+                    ? ShardReader.openOnce(store, cache, limits, layout, source.address())
+                    : ShardReader.open(store, cache, limits, layout, source.address());
+            return new MergeCursor(
+                    store, scheduler, shard, source.renumbering(), range, chunkBytes, blocks.get(number));
         });
     }
 

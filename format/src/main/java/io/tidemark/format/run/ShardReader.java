@@ -43,11 +43,22 @@ public final class ShardReader {
     }
 
     static ShardReader open(ObjectStore store, ReadCache cache, RunLimits limits, Layout layout, ShardAddress address) {
-        ShardReader reader = cache.get(address, () -> load(store, limits, address), ShardReader::memoryBytes);
-        if (reader.directory.layout() != layout) {
-            throw new DamagedObjectException(address.slice().location(), "it does not have the layout " + layout);
+        return cache.get(address, () -> load(store, limits, address), ShardReader::memoryBytes)
+                .having(layout);
+    }
+
+    /** As {@link #open}, for a shard that will not be read again, and so is not worth a place in the cache. */
+    static ShardReader openOnce(
+            ObjectStore store, ReadCache cache, RunLimits limits, Layout layout, ShardAddress address) {
+        ShardReader cached = cache.ifPresent(address);
+        return (cached == null ? load(store, limits, address) : cached).having(layout);
+    }
+
+    private ShardReader having(Layout layout) {
+        if (directory.layout() != layout) {
+            throw new DamagedObjectException(slice.location(), "it does not have the layout " + layout);
         }
-        return reader;
+        return this;
     }
 
     private static ShardReader load(ObjectStore store, RunLimits limits, ShardAddress address) {

@@ -2,6 +2,7 @@ package io.tidemark.format.run;
 
 import com.github.luben.zstd.Zstd;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,12 +17,13 @@ final class SortedBlock extends Block {
 
     private final Streams streams;
 
-    /** A block's numbers, while it is being decoded. */
+    /** A block's parts, while it is being decoded. */
     private static final class Streams {
         long[] sharedLengths = {};
         long[] suffixLengths = {};
         long[] entriesLessOne = {};
         long[] gaps = {};
+        byte[] suffixes = {};
     }
 
     SortedBlock() {
@@ -35,6 +37,12 @@ final class SortedBlock extends Block {
     @Override
     Block sibling() {
         return new SortedBlock(streams);
+    }
+
+    @Override
+    void clear() {
+        super.clear();
+        keys = 0;
     }
 
     @Override
@@ -104,7 +112,7 @@ final class SortedBlock extends Block {
         Objects.checkFromIndexSize(at, zstdLength == 0 ? suffixBytes : zstdLength, bytes.length);
         byte[] suffixes = bytes;
         if (zstdLength != 0) {
-            suffixes = decompress(Arrays.copyOfRange(bytes, at, at + zstdLength), suffixBytes);
+            suffixes = decompress(bytes, at, zstdLength, Math.toIntExact(suffixBytes));
             at = 0;
         }
         if (keyBytes.length < total + PaddedBytes.PADDING) {
@@ -124,13 +132,15 @@ final class SortedBlock extends Block {
         }
     }
 
-    private static byte[] decompress(byte[] frame, long length) {
-        if (Zstd.getFrameContentSize(frame) != length) {
+    private byte[] decompress(byte[] bytes, int start, int frameLength, int length) {
+        if (Zstd.getFrameContentSize(bytes, start, frameLength) != length) {
             throw new IllegalArgumentException("its compressed keys have the wrong length");
         }
-        byte[] padded = new byte[Math.toIntExact(length + PaddedBytes.PADDING)];
-        Zstd.decompress(padded, frame);
-        return padded;
+        if (streams.suffixes.length - PaddedBytes.PADDING < length) {
+            streams.suffixes = new byte[Math.addExact(length, PaddedBytes.PADDING)];
+        }
+        Codecs.decompressZstd(bytes, start, frameLength, streams.suffixes, length);
+        return streams.suffixes;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.tidemark.format.run;
 
-import com.github.luben.zstd.Zstd;
+import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 
@@ -39,6 +39,7 @@ final class SortedEncoder implements BlockEncoder {
     private int suffixBytes;
     private long[] gaps = {};
     private int size;
+    private byte[] frame = {};
     private byte[] bytes = {};
 
     SortedEncoder(BlockSink sink, RunLimits limits, boolean compress) {
@@ -155,11 +156,14 @@ final class SortedEncoder implements BlockEncoder {
     private int writeSuffixes(int start) {
         int at = start + Integer.BYTES;
         if (compress && suffixBytes >= Math.max(COMPRESS_FROM_BYTES, COMPRESS_FROM_BYTES_PER_ENTRY * size)) {
-            byte[] frame = Zstd.compress(Arrays.copyOf(suffixes, suffixBytes), ZSTD_LEVEL);
-            if (frame.length < suffixBytes) {
-                Bits.putLong(bytes, start, frame.length);
-                System.arraycopy(frame, 0, bytes, at, frame.length);
-                return at + frame.length;
+            if (frame.length < Codecs.zstdBound(suffixBytes)) {
+                frame = new byte[Codecs.zstdBound(suffixes.length)];
+            }
+            int length = Codecs.compressZstd(ZSTD_LEVEL, suffixes, suffixBytes, frame);
+            if (length < suffixBytes) {
+                Bits.putLong(bytes, start, length);
+                System.arraycopy(frame, 0, bytes, at, length);
+                return at + length;
             }
         }
         Bits.putLong(bytes, start, 0);

@@ -30,10 +30,7 @@ final class WriteBehind implements AutoCloseable {
             writing = scheduler.start(() -> send(full, fullSize));
         }
         if (size + length > buffer.length) {
-            byte[] larger = Buffers.take(Math.max(size + length, Math.min(writeBytes, 4 * size)));
-            System.arraycopy(buffer, 0, larger, 0, size);
-            Buffers.giveBack(buffer);
-            buffer = larger;
+            buffer = Buffers.grow(buffer, size, Math.max(size + length, Math.min(writeBytes, 4 * size)));
         }
         System.arraycopy(bytes, 0, buffer, size, length);
         size += length;

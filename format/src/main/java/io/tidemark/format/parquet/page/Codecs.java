@@ -48,7 +48,7 @@ public final class Codecs {
         int start = source.position();
         int length = source.remaining();
         int produced = switch (codec) {
-            case ZSTD -> zstd(bytes, start, length, target, size);
+            case ZSTD -> decompressZstd(bytes, start, length, target, size);
             // Snappy's native code trusts the length in its input.
             case SNAPPY ->
                 Snappy.uncompressedLength(bytes, start, length) == size
@@ -66,7 +66,8 @@ public final class Codecs {
         }
     }
 
-    private static int zstd(byte[] bytes, int start, int length, byte[] target, int size) {
+    /** Returns how many bytes it made, which is at most {@code size}. */
+    public static int decompressZstd(byte[] bytes, int start, int length, byte[] target, int size) {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
         try {
             return context.decompressByteArray(target, 0, size, bytes, start, length);
