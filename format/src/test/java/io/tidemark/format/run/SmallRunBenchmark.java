@@ -73,16 +73,21 @@ public final class SmallRunBenchmark {
         long[] micros = new long[ROUNDS];
         long garbage = 0;
         for (int round = 0; round < ROUNDS; round++) {
-            long allocated = THREADS.getTotalThreadAllocatedBytes();
+            long allocated = allocatedBytes();
             long start = System.nanoTime();
             IntStream.range(0, times).forEach(action);
             micros[round] = (System.nanoTime() - start) / times / 1000;
-            garbage = (THREADS.getTotalThreadAllocatedBytes() - allocated) / times;
+            garbage = (allocatedBytes() - allocated) / times;
         }
         Arrays.sort(micros);
         System.out.printf(
                 "%s %s: median %d us, best %d us, %d KB of garbage%n",
                 layout, name, micros[ROUNDS / 2], micros[0], garbage / 1000);
+    }
+
+    private static long allocatedBytes() {
+        return Arrays.stream(THREADS.getThreadAllocatedBytes(THREADS.getAllThreadIds()))
+                .sum();
     }
 
     private KeyBatch batch() {
