@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -254,6 +256,58 @@ class CommandsTest {
     @Test
     void theLaunchersRehearsalRunsToItsEnd() throws IOException {
         assertThat(Rehearsal.run(folder.resolve("rehearsal"))).isZero();
+    }
+
+    @Test
+    void aColumnsNameMayHoldAComma() {
+        shell.ok("table create commas 'town, county:string' n:int --key '\"town, county\"'");
+        shell.ok("write commas - --format csv", "\"town, county\",n\nHull,1\n");
+        shell.ok("index create commas '\"town, county\",n' --name both");
+        assertThat(shell.rows("scan commas --columns 'n,\"town, county\"'")).containsExactly("1,Hull");
+    }
+
+    @Test
+    void aScanGoesOnFromItsLimit() {
+        load("paged");
+        String page =
+                shell.ok("scan paged --limit 3 --json").json().path("next").asText();
+        assertThat(shell.rows("scan paged --columns id --after " + page)).containsExactly("4");
+    }
+
+    @Test
+    void aDeltaTablesFolderIsNotTakenForItsRows() throws IOException {
+        load("delta");
+        Files.createDirectories(folder.resolve("lake/delta/_delta_log"));
+        shell.ok("scan delta -o lake/delta/replaced.parquet");
+        shell.save("lake/delta/_delta_log/0.json", "{}");
+        shell.fails(ExitCode.INVALID, "import from_delta lake/delta", "_delta_log");
+    }
+
+    @Test
+    void workThatLacksAWorkerSaysSo() {
+        try (Node server = startAlone("server")) {
+            Shell alone = new Shell(folder, Map.of("TIDEMARK_SERVER", server.url()));
+            alone.ok("table create t --from parcels.csv --key id");
+            alone.ok("write t parcels.csv");
+            alone.ok("index create t postcode --detach");
+            assertThat(alone.ok("index status t postcode").out()).contains("waiting for a worker");
+
+            ByteArrayOutputStream notes = new ByteArrayOutputStream();
+            CompletableFuture<Shell.Result> compact =
+                    CompletableFuture.supplyAsync(() -> alone.run("compact t", "", notes));
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> notes.toString(StandardCharsets.UTF_8).contains("Waiting for a worker"));
+            try (Node _ = startAlone("worker")) {
+                assertThat(compact.join().status()).isZero();
+                alone.ok("index status t postcode --wait");
+            }
+        }
+    }
+
+    private static Node startAlone(String role) {
+        String store = folder.resolve("second-store").toString();
+        return Node.start(NodeOptions.parse(List.of("--store", store, "--role", role, "--listen", "127.0.0.1:0"))
+                .withEnvironment(Map.of()));
     }
 
     private static long load(String table) {

@@ -36,13 +36,17 @@ record Shell(Path folder, Map<String, String> environment) {
 
     /** Words are split at spaces, except in single quotes. */
     Result run(String line, String input) {
+        return run(line, input, new ByteArrayOutputStream());
+    }
+
+    Result run(String line, String input, ByteArrayOutputStream err) {
         String[] words = Pattern.compile("'([^']*)'|\\S+")
                 .matcher(line)
                 .results()
                 .map(word -> Objects.requireNonNullElse(word.group(1), word.group()))
                 .toArray(String[]::new);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
+
         Terminal terminal = new Terminal(
                 new ByteArrayInputStream(input.getBytes(UTF_8)),
                 out,

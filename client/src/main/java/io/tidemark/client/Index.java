@@ -15,18 +15,20 @@ public final class Index {
     private static final Duration FIRST_POLL = Duration.ofMillis(10);
     private static final Duration LAST_POLL = Duration.ofMillis(200);
 
+    private final Table table;
     private final Servers servers;
     private final Scheduler scheduler;
     private final String path;
 
-    Index(Servers servers, Scheduler scheduler, String path) {
+    Index(Table table, Servers servers, Scheduler scheduler, String path) {
+        this.table = table;
         this.servers = servers;
         this.scheduler = scheduler;
         this.path = path;
     }
 
     public IndexStatus status() {
-        return statusFrom(Call.get(path));
+        return Json.as(IndexStatus.class, servers.json(Call.get(path)));
     }
 
     /** Throws {@code not_ready}, with the reason, if the build fails. */
@@ -64,16 +66,16 @@ public final class Index {
 
     /** Changes a running build's rate limit; null removes it. */
     public IndexStatus limitRate(@Nullable Long maxRowsPerSecond) {
-        return statusFrom(Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)));
+        return alter(Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)));
     }
 
     /** Fails a running build. A ready index stays as it is. */
     public IndexStatus abort() {
-        return statusFrom(Call.post(path + "/abort", Json.object()));
+        return alter(Call.post(path + "/abort", Json.object()));
     }
 
     public void drop() {
-        Repeats.drop(() -> servers.json(Call.delete(path)));
+        Repeats.drop(() -> table.alter(Call.delete(path)));
     }
 
     /** Compares the index with a scan at the latest instant, while writers go on. */
@@ -121,7 +123,7 @@ public final class Index {
                 servers.json(Call.post(path + "/verify", body).asLengthy()));
     }
 
-    private IndexStatus statusFrom(Call call) {
-        return Json.as(IndexStatus.class, servers.json(call));
+    private IndexStatus alter(Call call) {
+        return Json.as(IndexStatus.class, table.alter(call));
     }
 }

@@ -35,14 +35,7 @@ public final class Match {
 
     /** {@code from} is inclusive and {@code to} exclusive; null leaves that end open. */
     public static Match range(@Nullable Object from, @Nullable Object to) {
-        ObjectNode json = Json.object();
-        if (from != null) {
-            json.set("from", jsonOf(from));
-        }
-        if (to != null) {
-            json.set("to", jsonOf(to));
-        }
-        return new Match(json);
+        return new Match(Json.object().<ObjectNode>set("from", jsonOf(from)).set("to", jsonOf(to)));
     }
 
     public static Match isNull() {

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The options of a scan or lookup. Each method returns a changed copy. */
 public final class Read {
@@ -39,6 +41,9 @@ public final class Read {
     }
 
     public Read columns(List<String> names) {
+        if (names.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid columns []: name at least one");
+        }
         ObjectNode changed = json();
         names.forEach(changed.putArray("columns")::add);
         return new Read(changed);
@@ -48,7 +53,7 @@ public final class Read {
         return new Read(json().put("limit", rows));
     }
 
-    /** Lookups only: the page after {@link Rows#nextPage}, at the same instant. */
+    /** The page after {@link Rows#nextPage}, at the same instant. */
     public Read after(String page) {
         return new Read(json().put("after", page));
     }
@@ -69,13 +74,13 @@ public final class Read {
 
     String query() {
         return options.propertyStream()
-                .map(option -> option.getKey() + "=" + Call.escape(textOf(option.getValue())))
+                .flatMap(option -> option.getKey().equals("columns")
+                        ? option.getValue().valueStream().map(name -> parameter("column", name))
+                        : Stream.of(parameter(option.getKey(), option.getValue())))
                 .collect(Collectors.joining("&", options.isEmpty() ? "" : "?", ""));
     }
 
-    private static String textOf(JsonNode value) {
-        return value.isArray()
-                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
-                : value.asText();
+    private static String parameter(String name, JsonNode value) {
+        return name + "=" + Call.escape(value.asText());
     }
 }

@@ -98,7 +98,7 @@ public final class Table {
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
         Index index = index(definition.name());
-        Repeats.create(() -> servers.json(Call.post(path + "/indexes", definition.json())), () -> {
+        Repeats.create(() -> alter(Call.post(path + "/indexes", definition.json())), () -> {
             IndexStatus found = index.status();
             return found.columns().equals(definition.columns())
                     && (definition.layout() == null || definition.layout() == found.layout());
@@ -108,7 +108,7 @@ public final class Table {
 
     /** A handle; no request is made. */
     public Index index(String indexName) {
-        return new Index(servers, scheduler, path + "/indexes/" + Call.escape(indexName));
+        return new Index(this, servers, scheduler, path + "/indexes/" + Call.escape(indexName));
     }
 
     public List<IndexStatus> indexes() {
@@ -119,8 +119,7 @@ public final class Table {
     /** Older rows hold null in the new column. */
     public void addColumn(String column, String type) {
         try {
-            servers.json(Call.post(
-                    path + "/columns", Json.object().put("name", column).put("type", type)));
+            alter(Call.post(path + "/columns", Json.object().put("name", column).put("type", type)));
         } catch (RepeatFailedException e) {
             if (!info().columns().contains(new ColumnDefinition(column, Types.name(Types.parse(type)), false))) {
                 throw e;
@@ -161,17 +160,22 @@ public final class Table {
     public long clean(@Nullable Duration retention, boolean purge) {
         ObjectNode body =
                 retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
-        return servers.json(Call.post(path + "/clean", body.put("purge", purge)).asLengthy())
+        return alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy())
                 .path("oldest_instant")
                 .asLong();
     }
 
     /** Removes the table and its own files. Imported files stay. */
     public void drop() {
-        Repeats.drop(() -> servers.json(Call.delete(path)));
+        Repeats.drop(() -> alter(Call.delete(path)));
     }
 
-    private TableSpec spec() {
+    /** Sends a call that changes the table other than by a commit. */
+    JsonNode alter(Call call) {
+        return servers.json(call.seeing(new Sighting(this)));
+    }
+
+    TableSpec spec() {
         return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
     }
 

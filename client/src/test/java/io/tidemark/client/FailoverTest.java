@@ -121,6 +121,13 @@ class FailoverTest {
         assertThat(rows.nextPage()).contains("n");
     }
 
+    @Test
+    void aRepeatedDropStaysWithTheTableThatItFirstSaw() throws IOException {
+        FakeServer server = server(cut("{"), error(ErrorCode.NOT_FOUND));
+        table(server.url()).drop();
+        assertThat(server.seen).containsExactly("table-1:1", "table-1:2");
+    }
+
     private CommitOutcome commit(HttpHandler... steps) throws IOException {
         return table(server(steps).url()).commit("r1", List.of("p"));
     }

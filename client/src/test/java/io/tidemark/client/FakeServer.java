@@ -13,10 +13,17 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server on loopback that is healthy, and otherwise does what a test says. */
 final class FakeServer implements AutoCloseable {
+    /** Each look finds another table under the name. */
+    private static final String SPEC =
+            "{\"id\":\"table-%1$d\",\"instant\":%1$d,\"schema\":{\"columns\":[],\"key\":[]},\"indexes\":[]}";
+
     final List<String> bodies = new CopyOnWriteArrayList<>();
+    final List<String> seen = new CopyOnWriteArrayList<>();
+    private final AtomicInteger specs = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
 
@@ -24,7 +31,11 @@ final class FakeServer implements AutoCloseable {
     FakeServer(HttpHandler... steps) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/health", reply(200, "{}"));
+        server.createContext(
+                "/v1/tables/t/spec",
+                exchange -> reply(200, SPEC.formatted(specs.incrementAndGet())).handle(exchange));
         server.createContext("/", exchange -> {
+            seen.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tidemark-Seen")));
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
             steps[Math.min(bodies.size(), steps.length) - 1].handle(exchange);
         });

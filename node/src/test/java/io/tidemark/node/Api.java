@@ -113,6 +113,10 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         return send("GET", path, new byte[0], "");
     }
 
+    Reply head(String path) {
+        return send("HEAD", path, new byte[0], "");
+    }
+
     Reply delete(String path) {
         return send("DELETE", path, new byte[0], "");
     }
@@ -186,7 +190,9 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         headers.forEach(request::header);
         try {
             Reply reply = new Reply(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
-            Description.check(method, uri.getRawPath(), json, reply);
+            if (!method.equals("HEAD")) {
+                Description.check(method, uri.getRawPath(), json, reply);
+            }
             return reply;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

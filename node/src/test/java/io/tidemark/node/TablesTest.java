@@ -136,7 +136,7 @@ class TablesTest {
         table.get("/rows?at=" + (two + 1000)).invalid();
         table.get("/rows?at=soon").invalid();
         table.get("/rows?columns=nope").invalid();
-        table.get("/rows?column=id").invalid();
+        table.get("/rows?colums=id").invalid();
     }
 
     @Test
@@ -255,5 +255,38 @@ class TablesTest {
                         "tidemark_http_requests_seconds_bucket{route=\"POST /v1/tables/{table}/commits\",status=\"200\"",
                         "tidemark_store_requests_total{kind=\"put_if_absent\"}",
                         "process_cpu_seconds_total");
+    }
+
+    @Test
+    void aLateRequestCannotTouchWhatItsSenderNeverSaw() {
+        Api table = keyed("late");
+        Api beforeIndex = seeing(table);
+        beforeIndex.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
+        Api beforeDrop = seeing(table);
+        beforeDrop.delete("/indexes/i").ok();
+        beforeIndex.post("/indexes", "{'name': 'i', 'columns': ['n']}").fails(503, "unavailable");
+        table.buildIndex("i", "id");
+        beforeDrop.delete("/indexes/i").fails(503, "unavailable");
+        table.get("/indexes/i").ok();
+
+        beforeDrop.delete("").ok();
+        keyed("late").write("id\nkept\n");
+        beforeDrop.delete("").fails(404, "not_found");
+        assertThat(table.get("/rows").column("id")).containsExactly("kept");
+        assertThat(table.with("Tidemark-Seen", "7").delete("").invalid()).contains("id and instant");
+    }
+
+    private static Api seeing(Api table) {
+        JsonNode now = table.get("").ok();
+        return table.with("Tidemark-Seen", now.get("id").asText() + ":" + now.get("instant"));
+    }
+
+    @Test
+    void headIsAGetWithNoBody() {
+        Api.Reply health = first.head("/health");
+        assertThat(health.status()).isEqualTo(200);
+        assertThat(health.text()).isEmpty();
+        assertThat(keyed("headed").head("").status()).isEqualTo(200);
+        assertThat(first.table("absent").head("").status()).isEqualTo(404);
     }
 }

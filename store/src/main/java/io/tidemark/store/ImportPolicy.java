@@ -13,6 +13,9 @@ import java.util.Optional;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
 public final class ImportPolicy {
+    /** Folders of Delta Lake and Hudi, whose tables keep replaced files beside the live ones. */
+    private static final List<String> TABLE_LOGS = List.of("_delta_log/", ".hoodie/");
+
     private final List<String> allowed;
     private final List<String> own;
 
@@ -54,8 +57,16 @@ public final class ImportPolicy {
             return List.of(location);
         }
         String folder = Locations.asFolder(location);
-        List<String> files = store.list(folder, Integer.MAX_VALUE).stream()
+        List<String> listed = store.list(folder, Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
+                .toList();
+        for (String log : TABLE_LOGS) {
+            if (listed.stream().anyMatch(file -> file.contains("/" + log))) {
+                throw ErrorCode.INVALID.error("Cannot import " + uri + " as a folder: its " + log
+                        + " decides which of its rows are live. Write the table out as plain Parquet first.");
+            }
+        }
+        List<String> files = listed.stream()
                 .filter(file ->
                         file.indexOf("/.", folder.length() - 1) < 0 && file.indexOf("/_", folder.length() - 1) < 0)
                 .map(this::check)

@@ -1,5 +1,6 @@
 package io.tidemark.cli.index;
 
+import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
 import io.tidemark.client.Index;
@@ -34,6 +35,7 @@ final class CreateIndex extends TableBoundCommand {
             index = "1",
             arity = "1",
             split = ",",
+            converter = ListedName.class,
             paramLabel = "COLUMN",
             description = "The columns to index. On the table's key it is the record-key index.")
     private List<String> columns;

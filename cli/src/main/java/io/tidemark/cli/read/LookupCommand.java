@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,12 +44,6 @@ public final class LookupCommand extends ReadingCommand {
     @Option(names = "--addresses", description = "Print each row's file and position in place of its columns.")
     private boolean addresses;
 
-    @Option(
-            names = "--after",
-            paramLabel = "PAGE",
-            description = "Go on from where --limit stopped, at the same instant.")
-    private @Nullable String after;
-
     @Option(names = "--explain", description = "Also say which runs and files were read, and why.")
     private boolean explain;
 
@@ -78,7 +71,7 @@ public final class LookupCommand extends ReadingCommand {
             throw ErrorCode.INVALID.error("CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
         }
         Read read = addresses ? read().addresses() : read();
-        read = after == null ? read : read.after(after);
+
         return explain ? read.explain() : read;
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.read;
 
 import io.tidemark.cli.common.FileFormat;
+import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.Download;
 import io.tidemark.client.Read;
@@ -25,11 +26,22 @@ abstract class ReadingCommand extends TableBoundCommand {
             description = "An instant, or a time such as 2027-01-05T10:00:00Z. Default: the latest.")
     private @Nullable String at;
 
-    @Option(names = "--columns", paramLabel = "COLUMN", split = ",", description = "Only these columns.")
+    @Option(
+            names = "--columns",
+            paramLabel = "COLUMN",
+            split = ",",
+            converter = ListedName.class,
+            description = "Only these columns.")
     private List<String> columns = new ArrayList<>();
 
     @Option(names = "--limit", paramLabel = "N", description = "At most this many rows.")
     private @Nullable Long limit;
+
+    @Option(
+            names = "--after",
+            paramLabel = "PAGE",
+            description = "Go on from where --limit stopped, at the same instant.")
+    private @Nullable String after;
 
     @Option(
             names = "--format",
@@ -49,6 +61,7 @@ abstract class ReadingCommand extends TableBoundCommand {
     final Read read() {
         Read read = at == null ? Read.latest() : readAt(at);
         read = columns.isEmpty() ? read : read.columns(columns);
+        read = after == null ? read : read.after(after);
         return limit == null ? read : read.limit(limit);
     }
 

@@ -28,7 +28,7 @@ public final class CleanCommand extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        long oldest = table.clean(retention, purge);
+        long oldest = WorkerWatch.await(client, terminal(), () -> table.clean(retention, purge));
         report(
                 Map.of("oldest_instant", oldest),
                 "Cleaned " + table.name() + ". The oldest readable instant is " + oldest + ".");

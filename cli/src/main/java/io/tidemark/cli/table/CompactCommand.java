@@ -20,7 +20,7 @@ public final class CompactCommand extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         long before = table.info().files();
-        long instant = table.compact(purge);
+        long instant = WorkerWatch.await(client, terminal(), () -> table.compact(purge));
         long after = table.info().files();
         report(
                 Json.object()

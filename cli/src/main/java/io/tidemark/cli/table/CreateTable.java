@@ -1,6 +1,7 @@
 package io.tidemark.cli.table;
 
 import io.tidemark.cli.common.InputOptions;
+import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
@@ -42,7 +43,12 @@ final class CreateTable extends TableBoundCommand {
             description = "Take the columns from a Parquet, CSV or JSON Lines file. No rows are written.")
     private @Nullable String from;
 
-    @Option(names = "--required", paramLabel = "COLUMN", split = ",", description = "Columns that may not be null.")
+    @Option(
+            names = "--required",
+            paramLabel = "COLUMN",
+            split = ",",
+            converter = ListedName.class,
+            description = "Columns that may not be null.")
     private List<String> required = new ArrayList<>();
 
     @Mixin

@@ -1,6 +1,7 @@
 package io.tidemark.cli.table;
 
 import io.tidemark.cli.common.Durations;
+import io.tidemark.cli.common.ListedName;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
@@ -21,6 +22,7 @@ public final class NewTableOptions {
             names = "--key",
             paramLabel = "COLUMN",
             split = ",",
+            converter = ListedName.class,
             description = "The record key: writes then replace rows by it. Default: none, so rows are only appended.")
     private List<String> key = new ArrayList<>();
 

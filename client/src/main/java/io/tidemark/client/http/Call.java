@@ -3,13 +3,23 @@ package io.tidemark.client.http;
 import io.tidemark.format.text.MediaType;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request, which may be sent more than once and to any server.
  *
  * @param lengthy it may take any time, for as long as its server shows signs of life
+ * @param seen gives the {@code Tidemark-Seen} header, anew for each attempt
  */
-public record Call(String method, String path, MediaType bodyType, byte[] body, String accept, boolean lengthy) {
+public record Call(
+        String method,
+        String path,
+        MediaType bodyType,
+        byte[] body,
+        String accept,
+        boolean lengthy,
+        @Nullable Supplier<String> seen) {
     private static final byte[] NO_BODY = {};
 
     public static Call get(String path) {
@@ -25,15 +35,19 @@ public record Call(String method, String path, MediaType bodyType, byte[] body, 
     }
 
     public static Call of(String method, String path, MediaType bodyType, byte[] body) {
-        return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false);
+        return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false, null);
     }
 
     public Call asLengthy() {
-        return new Call(method, path, bodyType, body, accept, true);
+        return new Call(method, path, bodyType, body, accept, true, seen);
     }
 
     public Call accepting(String mediaType) {
-        return new Call(method, path, bodyType, body, mediaType, lengthy);
+        return new Call(method, path, bodyType, body, mediaType, lengthy, seen);
+    }
+
+    public Call seeing(Supplier<String> header) {
+        return new Call(method, path, bodyType, body, accept, lengthy, header);
     }
 
     /** Text as one path segment or query value. */

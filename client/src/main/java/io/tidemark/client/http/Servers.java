@@ -109,8 +109,9 @@ public final class Servers {
     }
 
     private <T> T attempt(Endpoint server, Call call, Reader<T> reader, AtomicBoolean inDoubt) {
+        HttpUriRequestBase request = request(server, call);
         long start = System.nanoTime();
-        Reply reply = new Reply(http, request(server, call), since -> checkWaiting(server, call, start, since));
+        Reply reply = new Reply(http, request, since -> checkWaiting(server, call, start, since));
         try {
             int status = reply.send();
             if (status != OK) {
@@ -166,6 +167,9 @@ public final class Servers {
     private HttpUriRequestBase request(Endpoint server, Call call) {
         HttpUriRequestBase request = new HttpUriRequestBase(call.method(), server.resolve(call.path()));
         request.setHeader("Accept", call.accept());
+        if (call.seen() != null) {
+            request.setHeader("Tidemark-Seen", call.seen().get());
+        }
         if (token != null) {
             request.setHeader("Authorization", "Bearer " + token);
         }

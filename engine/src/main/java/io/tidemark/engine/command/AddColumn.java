@@ -9,7 +9,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
 /** Adds an optional column. Adding one that is already there, with the same type, changes nothing. */
-public record AddColumn(ColumnDefinition column) implements Command {
+public record AddColumn(ColumnDefinition column) implements Alteration {
     @Override
     public long run(Leadership leader) {
         TableState state = leader.term().confirmedState();

@@ -3,10 +3,11 @@ package io.tidemark.engine.command;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * A request that only a table's sequencer can carry out. Its reply is an instant. It is repeated when its outcome is
- * unknown, so running it twice must do no harm.
+ * unknown, so running it twice must do no harm, even when the first copy arrives long after the second.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
@@ -20,6 +21,7 @@ import java.time.Duration;
     @JsonSubTypes.Type(LimitIndex.class),
     @JsonSubTypes.Type(AbortIndex.class),
     @JsonSubTypes.Type(DropIndex.class),
+    @JsonSubTypes.Type(Guarded.class),
     @JsonSubTypes.Type(DiscardRun.class),
     @JsonSubTypes.Type(ReadPin.Take.class),
     @JsonSubTypes.Type(ReadPin.Renew.class),
@@ -31,5 +33,15 @@ public interface Command {
     /** After this long the caller hears {@code unavailable}. */
     default Duration timeout() {
         return Duration.ofSeconds(15);
+    }
+
+    /** The copy to send, for a sender that has just seen this instant. It must not reach into what came later. */
+    default Command asOf(LongSupplier seen) {
+        return this;
+    }
+
+    /** Whether sending it again can help after {@code unavailable}. */
+    default boolean repeatable() {
+        return true;
     }
 }

@@ -6,7 +6,7 @@ import io.tidemark.timeline.change.LockTimed;
 import io.tidemark.timeline.log.Outcome;
 
 /** Plans an index and starts its build. The reply is the index's id. */
-public record CreateIndex(IndexPlanned plan) implements Command {
+public record CreateIndex(IndexPlanned plan) implements Alteration {
     @Override
     public long run(Leadership leader) {
         Term term = leader.term();

@@ -8,12 +8,18 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
 
 /** Everything that runs on a table's sequencer, and that commands act on. */
-public record Leadership(Term term, ImportPolicy imports, IndexJobs indexes, TableJobs jobs, ReadPins readPins) {
+public record Leadership(
+        Term term,
+        ImportPolicy imports,
+        IndexJobs indexes,
+        TableJobs jobs,
+        ReadPins readPins,
+        AlterationGate alterations) {
     public static Leadership begin(Term term, Timeline timeline, ImportPolicy imports) {
         IndexJobs indexes = new IndexJobs(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes);
         indexes.startMissing();
         jobs.start();
-        return new Leadership(term, imports, indexes, jobs, new ReadPins(term));
+        return new Leadership(term, imports, indexes, jobs, new ReadPins(term), new AlterationGate(term));
     }
 }

@@ -27,20 +27,22 @@ final class Cleanup {
         this.abandoned = new AbandonedFiles(term.scheduler());
     }
 
-    void round(Retention retention, Effort effort) {
-        expire(retention, effort);
+    void round(Retention retention, long furthestHorizon, Effort effort) {
+        expire(retention, furthestHorizon, effort);
         indexes.purgeRuns(effort);
         List<String> incoming = list(term.state().paths().incoming());
         voidAbandoned(incoming, retention, effort);
         sweep(incoming, effort);
     }
 
-    private void expire(Retention retention, Effort effort) {
+    private void expire(Retention retention, long furthestHorizon, Effort effort) {
         TableState state = term.state();
         long now = term.scheduler().nowMillis();
-        long horizon = Math.max(
-                state.horizon(),
-                state.instantAt(now - retention.instantSeconds() * 1000).orElse(0));
+        long oldEnough =
+                state.instantAt(now - retention.instantSeconds() * 1000).orElse(0);
+        // A horizon is always an event, so that a read by time finds one.
+        Long event = state.history().floorKey(Math.min(oldEnough, furthestHorizon));
+        long horizon = event == null ? state.horizon() : event;
         long voidBefore = state.ledger().voidableAt(now - retention.requestSeconds() * 1000);
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= horizon)

@@ -43,7 +43,7 @@ public final class TableJobs {
                     term.settings().cleanMillis(),
                     Math.max(SHORTEST_CLEAN_MILLIS, retention.instantSeconds() * 1000 / 2));
             if (cleanRounds.due(Duration.ofMillis(millis))) {
-                clean(retention, Effort.BACKGROUND);
+                clean(retention, Long.MAX_VALUE, Effort.BACKGROUND);
             }
         });
         term.lifetime().repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
@@ -57,9 +57,9 @@ public final class TableJobs {
         });
     }
 
-    public void clean(Retention retention, Effort effort) {
+    public void clean(Retention retention, long furthestHorizon, Effort effort) {
         cleanRounds.run(() -> {
-            cleanup.round(retention, effort);
+            cleanup.round(retention, furthestHorizon, effort);
             if (effort != Effort.BACKGROUND) {
                 checkpoints.replaceLog();
             }

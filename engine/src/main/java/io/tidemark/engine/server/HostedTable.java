@@ -42,7 +42,7 @@ final class HostedTable implements TableSource {
     private final String id;
     private final Timeline timeline;
     private final Succession succession;
-    private final TableReader reader;
+    private volatile TableReader reader;
     private final AtomicBoolean started = new AtomicBoolean();
 
     HostedTable(Host host, String id) {
@@ -57,17 +57,21 @@ final class HostedTable implements TableSource {
     HostedTable started() {
         if (started.compareAndSet(false, true)) {
             AtomicInteger purges = new AtomicInteger();
-            host.lifetime().repeat("Following table " + id, Succession.PING_INTERVAL, () -> {
-                if (timeline.known().state().header().dropped()) {
-                    purge();
-                    // Writers and workers that have not heard of the drop may still add objects.
-                    host.lifetime()
-                            .pause(FIRST_PURGE_PAUSE.multipliedBy(
-                                    1L << Math.min(purges.getAndIncrement(), MOST_DOUBLINGS)));
-                } else {
-                    succession.watch();
-                }
-            });
+            host.lifetime()
+                    .repeatWhile(
+                            () -> purges.get() <= MOST_DOUBLINGS,
+                            "Following table " + id,
+                            Succession.PING_INTERVAL,
+                            () -> {
+                                if (timeline.known().state().header().dropped()) {
+                                    purge();
+                                    // Writers and workers that have not heard of the drop may still add objects.
+                                    host.lifetime()
+                                            .pause(FIRST_PURGE_PAUSE.multipliedBy(1L << purges.getAndIncrement()));
+                                } else {
+                                    succession.watch();
+                                }
+                            });
         }
         return this;
     }
@@ -118,17 +122,24 @@ final class HostedTable implements TableSource {
                 && host.lifetime().alive();
         for (int tries = 1; ; tries++) {
             try {
-                return attempt(command, inTime);
+                return attempt(command.asOf(() -> timeline.fresh().state().instant()), inTime);
             } catch (TidemarkException e) {
-                // A repeat of a drop finds no table when an earlier try has landed.
-                if (e.code() == ErrorCode.NOT_FOUND && tries > 1 && command instanceof DropTable) {
-                    return timeline.fresh().state().instant();
-                }
-                if (e.code() != ErrorCode.UNAVAILABLE || !inTime.getAsBoolean()) {
+                if (e.code() != ErrorCode.UNAVAILABLE || !command.repeatable() || !inTime.getAsBoolean()) {
                     throw e;
                 }
             }
             scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
+        }
+    }
+
+    /** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
+    void drop(boolean keepFiles) {
+        try {
+            execute(new DropTable(keepFiles));
+        } catch (TidemarkException e) {
+            if (!timeline.fresh().state().header().dropped()) {
+                throw e;
+            }
         }
     }
 
@@ -146,7 +157,9 @@ final class HostedTable implements TableSource {
     /** Deletes a dropped table's objects. Dropping is final, so any server may do this, and more than once. */
     void purge() {
         succession.resign();
-        Head head = timeline.known();
+        Head head = timeline.forgetDroppedContents();
+        // The old reader holds the tail.
+        reader = new TableReader(host.node(), this);
         ObjectStore store = host.node().store();
         if (!head.state().header().keepsFiles()) {
             for (String folder :
@@ -156,9 +169,7 @@ final class HostedTable implements TableSource {
                         .toList());
             }
         }
-        timeline.log()
-                .writeCheckpoint(
-                        new Head(head.slot(), head.token(), head.state().emptied()));
+        timeline.log().writeCheckpoint(head);
         timeline.log().trimThrough(head.slot());
     }
 

@@ -5,7 +5,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Command;
-import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
@@ -82,13 +81,12 @@ public final class Server implements AutoCloseable {
         } catch (TidemarkException e) {
             // After an unknown outcome a second copy of the request may still name the table.
             if (e.code() != ErrorCode.UNAVAILABLE) {
-                host.lifetime()
-                        .attempt("Dropping the unnamed table " + header.id(), () -> table.execute(new DropTable()));
+                host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.drop(false));
             }
             throw e;
         }
         if (!catalog.claim(new Catalog.Entry(name, generation, header.id()))) {
-            table.execute(new DropTable());
+            table.drop(false);
             throw exists(name);
         }
         return table.fresh();
@@ -139,6 +137,16 @@ public final class Server implements AutoCloseable {
     /** Returns the command's instant. After {@code unavailable} its outcome is unknown. */
     public long execute(String table, Command command) {
         return open(table).execute(command);
+    }
+
+    /** As by name, but never on a later table that has taken this one's name. */
+    public long execute(TableState table, Command command) {
+        return tables.hosted(table.id()).execute(command);
+    }
+
+    /** @param keepFiles leaves the table's objects on the store */
+    public void dropTable(TableState table, boolean keepFiles) {
+        tables.hosted(table.id()).drop(keepFiles);
     }
 
     public TaskBoard board() {

@@ -11,12 +11,15 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Commit;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.LimitIndex;
 import io.tidemark.engine.job.Garbage;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.Condition;
@@ -35,6 +38,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
@@ -44,9 +48,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +79,8 @@ class ServerTest {
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final Map<Long, String> model = new HashMap<>();
     private final AtomicBoolean loseForwardedReply = new AtomicBoolean();
+    private final AtomicBoolean delayNextCommand = new AtomicBoolean();
+    private final Queue<Runnable> delayed = new ConcurrentLinkedQueue<>();
     private final Random random = new Random(1);
     private final Server first = startServer("first");
     private final Server second = startServer("second");
@@ -169,10 +177,10 @@ class ServerTest {
 
     @Test
     void aDropWhoseReplyIsLostStillSucceeds() {
-        Server follower = first.table("t").leader().url().equals("first") ? second : first;
-        long before = follower.table("t").instant();
+        Server follower = follower();
         loseForwardedReply.set(true);
-        assertThat(follower.execute("t", new DropTable())).isGreaterThan(before);
+        follower.dropTable(follower.table("t"), false);
+        assertThat(follower.tableNames()).isEmpty();
         assertThat(loseForwardedReply).isFalse();
     }
 
@@ -194,6 +202,63 @@ class ServerTest {
             replacement.start();
             assertThat(scheduler.await(clean)).isGreaterThan(index);
         }
+    }
+
+    @Test
+    void aLateCreateDoesNotUndoADrop() {
+        first.execute("t", new DropIndex(executeTwice(slowBuild("a"))));
+        assertThat(deliverLateCopy().indexes()).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfARefusedCreateStaysRefused() {
+        long other = first.execute("t", slowBuild("a"));
+        assertThatThrownBy(() -> executeTwice(slowBuild("b"))).hasFieldOrPropertyWithValue("code", ErrorCode.EXISTS);
+        first.execute("t", new DropIndex(other));
+        assertThat(deliverLateCopy().indexes()).isEmpty();
+    }
+
+    @Test
+    void aLateLimitDoesNotOverrideALaterOne() {
+        long index = first.execute("t", slowBuild("a"));
+        executeTwice(new LimitIndex(index, 2));
+        first.execute("t", new LimitIndex(index, 3));
+        assertThat(deliverLateCopy().index(index).maxRowsPerSecond()).isEqualTo(3);
+    }
+
+    @Test
+    void aLatePropertyDoesNotOverrideALaterOne() {
+        executeTwice(new AlterTable(new TableAltered(null, Map.of("owner", "old"), List.of())));
+        first.execute("t", new AlterTable(new TableAltered(null, Map.of("owner", "new"), List.of())));
+        assertThat(deliverLateCopy().header().properties()).containsEntry("owner", "new");
+    }
+
+    @Test
+    void aLateCleanSparesLaterInstants() {
+        executeTwice(new Clean(0L, false));
+        write(first, true);
+        long later = first.table("t").instant();
+        write(first, true);
+        assertThat(deliverLateCopy().horizon()).isLessThanOrEqualTo(later);
+    }
+
+    private Server follower() {
+        return first.table("t").leader().url().equals("first") ? second : first;
+    }
+
+    /** The first copy stays in the network until {@link #deliverLateCopy}, and a second one gets through. */
+    private long executeTwice(Command command) {
+        delayNextCommand.set(true);
+        return follower().execute("t", command);
+    }
+
+    private TableState deliverLateCopy() {
+        delayed.remove().run();
+        return first.table("t");
+    }
+
+    private static CreateIndex slowBuild(String requestId) {
+        return new CreateIndex(new IndexPlanned(requestId, "slow", List.of("postcode"), null, 1));
     }
 
     private void write(Server server, boolean aware) {
@@ -234,8 +299,13 @@ class ServerTest {
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
                 .handle(message);
         Transport lossy = (url, message, timeout) -> {
+            boolean command = Smile.read(message, Message.class) instanceof Message.Forward;
+            if (command && delayNextCommand.getAndSet(false)) {
+                delayed.add(() -> direct.call(url, message, timeout));
+                throw ErrorCode.UNAVAILABLE.error("No reply in time");
+            }
             byte[] reply = direct.call(url, message, timeout);
-            if (Smile.read(message, Message.class) instanceof Message.Forward && loseForwardedReply.getAndSet(false)) {
+            if (command && loseForwardedReply.getAndSet(false)) {
                 throw ErrorCode.UNAVAILABLE.error("The reply was lost");
             }
             return reply;

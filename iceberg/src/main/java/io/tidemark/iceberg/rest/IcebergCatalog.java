@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.server.Server;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
@@ -221,7 +220,7 @@ public final class IcebergCatalog {
     }
 
     private Reply dropTable(Call call) {
-        server.execute(call.table, new DropTable(!Boolean.parseBoolean(call.query.get("purgeRequested"))));
+        server.dropTable(server.table(call.table), !Boolean.parseBoolean(call.query.get("purgeRequested")));
         return Reply.NO_CONTENT;
     }
 

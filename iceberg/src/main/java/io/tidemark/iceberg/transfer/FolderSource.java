@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.transfer;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.Binding;
@@ -28,7 +27,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
 final class FolderSource {
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
-    private static final List<String> OTHER_FORMATS = List.of("_delta_log/", ".hoodie/");
 
     private record Found(String location, List<ColumnDefinition> columns, Map<String, String> pathValues) {
         boolean holds(String name) {
@@ -47,13 +45,7 @@ final class FolderSource {
     ForeignTable read(String source) {
         String folder = policy.check(source).replaceFirst("/?$", "/");
         List<String> locations = policy.expand(context.store(), source);
-        for (String log : OTHER_FORMATS) {
-            if (locations.getFirst().startsWith(folder)
-                    && !context.store().list(folder + log, 1).isEmpty()) {
-                throw ErrorCode.INVALID.error(
-                        "Cannot import " + source + " as a folder: its " + log + " decides which of its rows are live");
-            }
-        }
+
         List<Found> files = context.scheduler()
                 .map(
                         locations,

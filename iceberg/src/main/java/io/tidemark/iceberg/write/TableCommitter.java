@@ -133,7 +133,7 @@ public final class TableCommitter {
                 || !change.removed().isEmpty();
         if (append == null) {
             if (alters) {
-                server.execute(state.name(), new AlterTable(state.id(), change));
+                server.execute(state, new AlterTable(change));
             }
             return;
         }
@@ -143,7 +143,7 @@ public final class TableCommitter {
         Long unchangedSince = append.unchangedSince(state, requirements);
         unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.execute(state.name(), append.toCommit(context, state.header(), files, unchangedSince));
+            server.execute(state, append.toCommit(context, state.header(), files, unchangedSince));
             discard(files);
         });
     }

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.command.AbortIndex;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.LimitIndex;
@@ -14,9 +15,9 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object list(Exchange exchange) {
-        return Map.of("indexes", Views.indexes(server.table(Paths.table(exchange))));
+        return Map.of("indexes", Views.of(server).indexes(server.table(Paths.table(exchange))));
     }
 
     private Object create(Exchange exchange) {
@@ -48,23 +49,20 @@ record IndexRoutes(Server server, Scheduler scheduler) {
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
                 request.integer(RATE, 1).orElse(NO_LIMIT));
-        String table = server.table(Paths.table(exchange)).name();
-        long instant = server.execute(table, new CreateIndex(plan));
-        LOG.info("Index {} of table {} is planned at instant {}", plan.name(), table, instant);
+        long instant = Target.of(server, exchange).execute(new CreateIndex(plan));
+        LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
         return view(exchange, plan.name());
     }
 
     private Object drop(Exchange exchange) {
-        TableState table = server.table(Paths.table(exchange));
-        Index index = table.index(Paths.index(exchange));
-        server.execute(table.name(), new DropIndex(index.id()));
-        LOG.info("Dropped index {} of table {}", index.name(), table.name());
-        return Views.index(index);
+        Index index = change(exchange, DropIndex::new);
+        LOG.info("Dropped index {} of table {}", index.name(), Paths.table(exchange));
+        return Views.of(server).index(index);
     }
 
     private Object abort(Exchange exchange) {
         exchange.fields();
-        server.execute(Paths.table(exchange), new AbortIndex(id(exchange)));
+        change(exchange, AbortIndex::new);
         LOG.info("Was asked to abort index {} of table {}", Paths.index(exchange), Paths.table(exchange));
         return view(exchange, Paths.index(exchange));
     }
@@ -74,18 +72,20 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         if (!request.mentions(RATE)) {
             throw ErrorCode.INVALID.error("Missing field '" + RATE + "'. To lift the limit, give null.");
         }
-        server.execute(
-                Paths.table(exchange),
-                new LimitIndex(id(exchange), request.integer(RATE, 1).orElse(NO_LIMIT)));
+        change(exchange, id -> new LimitIndex(id, request.integer(RATE, 1).orElse(NO_LIMIT)));
         return view(exchange, Paths.index(exchange));
     }
 
-    private long id(Exchange exchange) {
-        return server.table(Paths.table(exchange)).index(Paths.index(exchange)).id();
+    /** Returns the index as it was. */
+    private Index change(Exchange exchange, LongFunction<Command> byId) {
+        Target target = Target.of(server, exchange);
+        Index index = target.table().index(Paths.index(exchange));
+        target.execute(byId.apply(index.id()));
+        return index;
     }
 
     private Object view(Exchange exchange, String name) {
-        return Views.index(server.index(Paths.table(exchange), name));
+        return Views.of(server).index(server.index(Paths.table(exchange), name));
     }
 
     private static Layout layout(String name) {

@@ -31,7 +31,7 @@ record ReadRoutes(Server server) {
     List<Route> routes() {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
-                        .withQuery("at", "at_time", "columns", "limit", "after"),
+                        .withQuery("at", "at_time", "columns", "column", "limit", "after"),
                 Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
     }
@@ -40,13 +40,23 @@ record ReadRoutes(Server server) {
         RowReply reply = new RowReply(exchange);
         ReadOptions options = options(
                 instant(exchange, exchange.queryInteger("at"), exchange.query("at_time")),
-                exchange.query("columns").map(names -> List.of(names.split(",", -1))),
+                scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
         ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
         try (Answer answer = read(exchange, reader -> reader.scan(options))) {
             reply.send(answer, false, false);
         }
+    }
+
+    /** Only {@code column}, given once for each, can name a column that has a comma. */
+    private static Optional<List<String>> scannedColumns(Exchange exchange) {
+        List<String> repeated = exchange.queryValues("column");
+        Optional<List<String>> joined = exchange.query("columns").map(names -> List.of(names.split(",", -1)));
+        if (joined.isPresent() && !repeated.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid query: give columns or column, not both");
+        }
+        return repeated.isEmpty() ? joined : Optional.of(repeated);
     }
 
     private void lookup(Exchange exchange) throws IOException {

@@ -6,7 +6,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
-import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.server.Server;
 import io.tidemark.engine.server.TableDefinition;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -34,7 +33,7 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
         return List.of(
                 Route.json("GET", Paths.TABLES, Lane.CONTROL, _ -> Map.of("tables", server.tableNames())),
                 Route.json("POST", Paths.TABLES, Lane.CONTROL, this::create),
-                Route.json("GET", Paths.TABLE, Lane.CONTROL, exchange -> Views.table(state(exchange))),
+                Route.json("GET", Paths.TABLE, Lane.CONTROL, exchange -> views().table(state(exchange))),
                 Route.json("DELETE", Paths.TABLE, Lane.CONTROL, this::drop),
                 Route.json("POST", Paths.TABLE + "/columns", Lane.CONTROL, this::addColumn),
                 Route.json("GET", Paths.TABLE + "/timeline", Lane.CONTROL, this::timeline)
@@ -58,19 +57,19 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()));
         TableState table = server.createTable(new TableDefinition(request.text("name"), schema, retention));
         LOG.info("Created table {} with id {}", table.name(), table.id());
-        return Views.table(table);
+        return views().table(table);
     }
 
     private Object drop(Exchange exchange) {
-        server.execute(state(exchange).name(), new DropTable());
+        server.dropTable(Target.of(server, exchange).table(), false);
         LOG.info("Dropped table {}", Paths.table(exchange));
         return Map.of();
     }
 
     private Object addColumn(Exchange exchange) {
         ColumnDefinition column = column(Json.parse(exchange.bodyBytes()));
-        server.execute(state(exchange).name(), new AddColumn(column));
-        return Views.table(state(exchange));
+        Target.of(server, exchange).execute(new AddColumn(column));
+        return views().table(state(exchange));
     }
 
     private Object timeline(Exchange exchange) {
@@ -83,13 +82,13 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
 
     private Object compact(Exchange exchange) {
         Compact command = new Compact(exchange.fields("purge").flag("purge"));
-        return Map.of("instant", server.execute(state(exchange).name(), command));
+        return Map.of("instant", Target.of(server, exchange).execute(command));
     }
 
     private Object clean(Exchange exchange) {
         Fields request = exchange.fields("retain_seconds", "purge");
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
-        server.execute(state(exchange).name(), command);
+        Target.of(server, exchange).execute(command);
         TableState cleaned = state(exchange);
         return Json.object().put("instant", cleaned.instant()).put("oldest_instant", cleaned.horizon());
     }
@@ -100,6 +99,10 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
 
     private Object files(Exchange exchange) {
         return Map.of("files", imports.expand(context.store(), exchange.requiredQuery("place")));
+    }
+
+    private Views views() {
+        return Views.of(server);
     }
 
     private TableState state(Exchange exchange) {

@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.engine.server.Server;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.http.Json;
@@ -16,10 +17,13 @@ import java.util.List;
 import java.util.Locale;
 
 /** How tables, indexes and events look in JSON. */
-final class Views {
-    private Views() {}
+record Views(boolean hasWorkers) {
+    /** Workers poll every server, so any server can tell whether there are some. */
+    static Views of(Server server) {
+        return new Views(server.board().slots() > 0);
+    }
 
-    static ObjectNode table(TableState table) {
+    ObjectNode table(TableState table) {
         Retention retention = table.header().retention();
         ObjectNode view = Json.object().put("name", table.name()).put("id", table.id());
         view.putPOJO(
@@ -44,13 +48,13 @@ final class Views {
         return view.set("indexes", indexes(table));
     }
 
-    static ArrayNode indexes(TableState table) {
+    ArrayNode indexes(TableState table) {
         return Json.MAPPER
                 .createArrayNode()
-                .addAll(table.indexes().values().stream().map(Views::index).toList());
+                .addAll(table.indexes().values().stream().map(this::index).toList());
     }
 
-    static ObjectNode index(Index index) {
+    ObjectNode index(Index index) {
         Collection<StoredRun> runs = index.coverage().runs().values();
         ObjectNode view = Json.object()
                 .put("name", index.name())
@@ -93,9 +97,12 @@ final class Views {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    private static String phase(Index index) {
+    private String phase(Index index) {
         if (!index.building()) {
             return lowerCase(index.status());
+        }
+        if (!hasWorkers) {
+            return "waiting for a worker";
         }
         if (index.backfill().finished()) {
             return "closing";

@@ -114,7 +114,7 @@ final class Dispatcher extends Handler.Abstract {
     }
 
     private static void checkQuery(Route route, Exchange exchange) {
-        for (String name : exchange.query().keySet()) {
+        for (String name : exchange.queryNames()) {
             if (!route.isPrefix() && !route.open() && !route.query().contains(name)) {
                 throw ErrorCode.INVALID.error(
                         "Unknown query parameter '" + name + "'. The parameters here are " + route.query());

@@ -6,11 +6,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
@@ -25,7 +25,7 @@ public final class Exchange {
     private final Request request;
     private final Response response;
     private final Map<String, String> pathParameters;
-    private final Map<String, String> query;
+    private final Map<String, List<String>> query;
     private final Admission.Ticket ticket;
     private final RequestBody body;
     private final ReplyBody reply;
@@ -39,7 +39,7 @@ public final class Exchange {
         this.request = response.getRequest();
         this.response = response;
         this.pathParameters = pathParameters;
-        this.query = parseQuery(request);
+        this.query = Request.extractQueryParameters(request).toMultiMap();
         this.ticket = ticket;
         this.body = body;
         this.reply = reply;
@@ -57,13 +57,27 @@ public final class Exchange {
         return Objects.requireNonNull(pathParameters.get(name), name);
     }
 
+    public Set<String> queryNames() {
+        return query.keySet();
+    }
+
+    /** For routes whose parameters each come once. */
     public Map<String, String> query() {
-        return query;
+        return query.keySet().stream()
+                .collect(Collectors.toMap(name -> name, name -> query(name).orElse("")));
+    }
+
+    /** Every value of a parameter that may be repeated. */
+    public List<String> queryValues(String name) {
+        return query.getOrDefault(name, List.of());
     }
 
     /** An empty parameter is absent. */
     public Optional<String> query(String name) {
-        return Optional.ofNullable(query.get(name)).filter(value -> !value.isEmpty());
+        if (queryValues(name).size() > 1) {
+            throw ErrorCode.INVALID.error("Invalid query: it gives '" + name + "' twice");
+        }
+        return queryValues(name).stream().filter(value -> !value.isEmpty()).findFirst();
     }
 
     public String requiredQuery(String name) {
@@ -150,16 +164,5 @@ public final class Exchange {
     /** Sends what has been streamed so far. From then on a failure cuts the connection. */
     public void push() throws IOException {
         reply.push();
-    }
-
-    private static Map<String, String> parseQuery(Request request) {
-        Map<String, String> parameters = new LinkedHashMap<>();
-        for (var parameter : Request.extractQueryParameters(request)) {
-            if (parameter.hasMultipleValues()) {
-                throw ErrorCode.INVALID.error("Invalid query: it gives '" + parameter.getName() + "' twice");
-            }
-            parameters.put(parameter.getName(), parameter.getValue());
-        }
-        return parameters;
     }
 }

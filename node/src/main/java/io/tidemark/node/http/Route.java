@@ -49,6 +49,13 @@ public record Route(
         return new Route(method, path, lane, query, open, json, action);
     }
 
+    /** HEAD is a GET whose body is left out, so it is not offered where making that body reads a whole table. */
+    boolean takes(String requested) {
+        return method.equals(requested)
+                || method.equals(ANY_METHOD)
+                || (method.equals("GET") && requested.equals("HEAD") && lane != Lane.SCAN);
+    }
+
     boolean isPrefix() {
         return path.endsWith("/*");
     }

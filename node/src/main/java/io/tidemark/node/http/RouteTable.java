@@ -35,7 +35,7 @@ final class RouteTable {
             template.getPathParams(path).forEach((name, value) -> parameters.put(name, URIUtil.decodePath(value)));
         }
         return matched.getResource().stream()
-                .filter(route -> route.method().equals(method) || route.method().equals(Route.ANY_METHOD))
+                .filter(route -> route.takes(method))
                 .findFirst()
                 .map(route -> new Match(route, parameters));
     }

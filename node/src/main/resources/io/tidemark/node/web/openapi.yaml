@@ -60,6 +60,7 @@ paths:
     delete:
       operationId: dropTable
       summary: Drop a table
+      parameters: [{$ref: "#/components/parameters/seen"}]
       responses:
         "200":
           description: It is dropped
@@ -72,6 +73,7 @@ paths:
     post:
       operationId: addColumn
       summary: Add a column, which is null in older rows
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         required: true
         content:
@@ -120,6 +122,7 @@ paths:
     post:
       operationId: clean
       summary: Run one full round of cleanup
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         content:
           application/json:
@@ -240,6 +243,7 @@ paths:
         - {name: at, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: at_time, in: query, schema: {type: string, format: date-time}}
         - {name: columns, in: query, explode: false, schema: {$ref: "#/components/schemas/Texts"}}
+        - {name: column, in: query, description: Once for each column, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: after, in: query, schema: {type: string}}
       responses:
@@ -265,6 +269,7 @@ paths:
     post:
       operationId: createIndex
       summary: Start to build an index
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         required: true
         content:
@@ -292,6 +297,7 @@ paths:
     delete:
       operationId: dropIndex
       summary: Drop an index
+      parameters: [{$ref: "#/components/parameters/seen"}]
       responses:
         "200": {$ref: "#/components/responses/Index"}
         default: {$ref: "#/components/responses/Error"}
@@ -300,6 +306,7 @@ paths:
     post:
       operationId: abortIndex
       summary: Abort a build; a ready index stays as it is
+      parameters: [{$ref: "#/components/parameters/seen"}]
       responses:
         "200": {$ref: "#/components/responses/Index"}
         default: {$ref: "#/components/responses/Error"}
@@ -308,6 +315,7 @@ paths:
     post:
       operationId: limitIndex
       summary: Change a build's rate limit, or lift it with null
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         required: true
         content:
@@ -489,6 +497,11 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
     index: {name: index, in: path, required: true, schema: {type: string}}
+    seen:
+      name: Tidemark-Seen
+      in: header
+      description: The table's id and instant, read before each attempt, as ID:INSTANT. It makes a late copy harmless.
+      schema: {type: string}
   responses:
     Table:
       description: The table

@@ -109,6 +109,7 @@ async function showCluster() {
     element("span", { class: node.up ? "ready" : "failed" }, node.up ? "up" : "not answering"),
   ]);
   show("nodes", grid(["Name", "Role", "State"], rows, "None are known."));
+  byId("no-worker").hidden = nodes.some((node) => node.role === "worker");
   byId("empty").hidden = table !== undefined;
   byId("table").hidden = table === undefined;
   byId("cluster").hidden = false;

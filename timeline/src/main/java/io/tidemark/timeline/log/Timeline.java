@@ -74,6 +74,12 @@ public final class Timeline {
         return head;
     }
 
+    /** Frees the memory of a table that is known to be dropped, and returns what remains. */
+    public synchronized Head forgetDroppedContents() {
+        head = new Head(head.slot(), head.token(), head.state().emptied());
+        return head;
+    }
+
     synchronized Head advance(Head durable) {
         if (durable.slot() > head.slot()) {
             head = durable;

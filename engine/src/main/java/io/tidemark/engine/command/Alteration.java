@@ -1,0 +1,11 @@
+package io.tidemark.engine.command;
+
+import java.util.function.LongSupplier;
+
+/** A command that a later one can undo or override, so that a late copy of it would turn back time. */
+public interface Alteration extends Command {
+    @Override
+    default Command asOf(LongSupplier seen) {
+        return new Guarded(seen.getAsLong(), this);
+    }
+}

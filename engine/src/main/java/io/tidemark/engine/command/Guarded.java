@@ -1,0 +1,14 @@
+package io.tidemark.engine.command;
+
+/** One copy of an {@link Alteration}. It is void once the table has been altered after the instant that its sender saw. */
+public record Guarded(long seen, Command alteration) implements Command {
+    @Override
+    public long run(Leadership leader) {
+        return leader.alterations().admit(seen, () -> alteration.run(leader));
+    }
+
+    @Override
+    public boolean repeatable() {
+        return false;
+    }
+}

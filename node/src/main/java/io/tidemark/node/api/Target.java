@@ -1,0 +1,51 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.server.Server;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.timeline.state.TableState;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table that a request is to change. A client that repeats requests says in a header which table and instant it has
+ * seen, because a frozen server may still carry out the copy that the client gave up on.
+ *
+ * @param seen null if the request has no such header
+ */
+record Target(Server server, TableState table, @Nullable Long seen) {
+    private static final String HEADER = "Tidemark-Seen";
+    private static final Pattern FORM = Pattern.compile("([^:]+):([0-9]{1,18})");
+
+    static Target of(Server server, Exchange exchange) {
+        TableState table = server.table(Paths.table(exchange));
+        return new Target(
+                server,
+                table,
+                exchange.header(HEADER).map(text -> instantIn(text, table)).orElse(null));
+    }
+
+    long execute(Command command) {
+        return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command);
+    }
+
+    private static long instantIn(String header, TableState table) {
+        Matcher parts = FORM.matcher(header);
+        if (!parts.matches()) {
+            throw ErrorCode.INVALID.error("Invalid " + HEADER + " '" + header
+                    + "': give the table's id and instant, as in " + table.id() + ":" + table.instant());
+        }
+        if (!parts.group(1).equals(table.id())) {
+            throw ErrorCode.NOT_FOUND.error(
+                    "The table with id " + parts.group(1) + " is gone, and another has its name");
+        }
+        long instant = Long.parseLong(parts.group(2));
+        if (instant > table.instant()) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid " + HEADER + " '" + header + "': the latest instant is " + table.instant());
+        }
+        return instant;
+    }
+}
