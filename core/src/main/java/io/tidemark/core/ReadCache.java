@@ -62,6 +62,10 @@ public final class ReadCache {
         return cached == null ? null : (T) cached.value();
     }
 
+    public long budgetBytes() {
+        return values.policy().eviction().orElseThrow().getMaximum();
+    }
+
     public long usedBytes() {
         return values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
     }

@@ -16,7 +16,9 @@ public record NodeContext(
         MeterRegistry metrics,
         Settings settings,
         RunWriter runWriter) {
-    /** All of a node's tasks share one run writer, and so its sort buffers. */
+    private static final long MOST_KEPT_PIECE_BYTES = 384 << 20;
+
+    /** All of a node's tasks share one run writer, and so its sort buffers and its last pieces. */
     public NodeContext(
             Scheduler scheduler,
             ObjectStore store,
@@ -31,7 +33,11 @@ public record NodeContext(
                 transport,
                 metrics,
                 settings,
-                new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache)));
+                new RunWriter(
+                        store,
+                        scheduler,
+                        new ParquetFiles(store, scheduler, cache),
+                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3)));
     }
 
     public ParquetFiles parquet() {

@@ -8,6 +8,8 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.worker.Worker;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.run.RunWriter;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Security;
 import io.tidemark.store.ObjectStore;
@@ -48,8 +50,11 @@ public final class Crowd implements AutoCloseable {
             };
             ObjectStore own = i % WORKERS_PER_SLOW_ONE == 1 ? slowStore : store;
 
+            // They share one heap, so none keeps its pieces.
+            RunWriter runs = new RunWriter(own, scheduler, new ParquetFiles(own, scheduler, cache));
             Worker worker = new Worker(
-                    new NodeContext(scheduler, own, cache, transport, new SimpleMeterRegistry(), Settings.DEFAULT),
+                    new NodeContext(
+                            scheduler, own, cache, transport, new SimpleMeterRegistry(), Settings.DEFAULT, runs),
                     "crowd-" + i,
                     1);
             members.add(new Member(worker, http, dead));

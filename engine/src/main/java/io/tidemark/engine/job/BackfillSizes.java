@@ -12,6 +12,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     static final int MAX_FAN = 512;
 
     private static final int LARGEST_MULTIPLE_OF_TASK_ROWS = 2;
+    private static final int SMALL_SEGMENT_SHARE_OF_TASK_ROWS = 4;
     private static final int SMALLEST_SHARE_OF_TASK_ROWS = 16;
     // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
     private static final int SMALLEST_PIECES_PER_SLOT = 12;
@@ -29,7 +30,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     long pieceRows(long segmentRows, long rowsLeft) {
         long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, 2L * Math.max(AMPLE_FAN, slots));
         long tapered = Math.max(rowsLeft / (2L * slots), segmentRows / mostPieces);
-        long wanted = Math.clamp(tapered, smallestRows(), largestRows());
+        long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
         long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
         return Math.max(Math.min(wanted, allowed), segmentRows / MAX_FAN);
@@ -37,11 +38,19 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
 
     /** Ranges are of one size, so they come in whole rounds over the slots. */
     int ranges(long segmentRows, int pieces) {
+        if (pieces == 1 && isSmall(segmentRows)) {
+            return 1;
+        }
         long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
         long worthReading = Math.max(Math.min(slots, AMPLE_FAN), segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
         long ranges = Math.max(
                 Math.ceilDiv(segmentRows, 2 * largestRows()), Math.min(Math.ceilDiv(segmentRows, rows), worthReading));
         return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);
+    }
+
+    /** One task sorts this much in about the time that it takes to hand out a merge, and its piece needs none. */
+    private boolean isSmall(long segmentRows) {
+        return segmentRows <= taskRows / SMALL_SEGMENT_SHARE_OF_TASK_ROWS;
     }
 
     private long largestRows() {

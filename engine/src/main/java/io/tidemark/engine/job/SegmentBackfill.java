@@ -152,6 +152,15 @@ final class SegmentBackfill {
 
     private void merge(Segment segment) {
         Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
+        if (cuts.points().isEmpty() && needsNoMerge(segment.pieceRuns())) {
+            job.record(new RangeMerged(
+                    index.id(),
+                    segment.fromId(),
+                    cuts.instant(),
+                    0,
+                    segment.pieceRuns().getFirst().shards()));
+            return;
+        }
         List<RangeMerge> ranges = MergePlan.ranges(segment.pieceRuns(), cuts.points());
         double costOfRange = MERGE_COST * IndexTasks.coveredRows(segment.pieceRuns()) / ranges.size();
         TaskGroup group = new TaskGroup(Lane.BUILD);
@@ -165,5 +174,12 @@ final class SegmentBackfill {
                             new RangeMerged(index.id(), segment.fromId(), cuts.instant(), number, shards)))));
         }
         job.awaitAll(merging);
+    }
+
+    /** One shard is in order, and with no dropped file its ordinals are those of the merged run. */
+    private static boolean needsNoMerge(List<Run> pieces) {
+        return pieces.size() == 1
+                && pieces.getFirst().shards().size() == 1
+                && IndexTasks.coveredRows(pieces) == pieces.getFirst().rows();
     }
 }

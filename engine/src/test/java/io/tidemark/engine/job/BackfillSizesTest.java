@@ -24,6 +24,14 @@ class BackfillSizesTest {
     }
 
     @Test
+    void aSmallSegmentIsOnePieceAndOneRange() {
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        assertThat(sizes.pieceRows(1_000_000, 1_000_000)).isGreaterThan(1_000_000);
+        assertThat(sizes.ranges(1_000_000, 1)).isEqualTo(1);
+        assertThat(sizes.pieceRows(2_000_000, 2_000_000)).isLessThan(500_000);
+    }
+
+    @Test
     void rangesComeInWholeRounds() {
         assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(40);
         assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0, 0)).isEqualTo(1);

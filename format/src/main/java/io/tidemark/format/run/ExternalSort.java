@@ -5,7 +5,6 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Spares;
 import io.tidemark.format.key.KeyBatch;
-import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,12 +19,12 @@ final class ExternalSort {
 
     private static final int PARTS_PER_RANGE = 32;
 
-    private final ObjectStore store;
+    private final KeptPieces store;
     private final Scheduler scheduler;
     private final RunLimits limits;
     private final Spares<Layout, EntrySorter> sorters = new Spares<>();
 
-    ExternalSort(ObjectStore store, Scheduler scheduler, RunLimits limits) {
+    ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits) {
         this.store = store;
         this.scheduler = scheduler;
         this.limits = limits;

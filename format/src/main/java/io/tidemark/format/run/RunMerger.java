@@ -23,16 +23,16 @@ public final class RunMerger {
 
     private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
 
-    private final ObjectStore store;
+    private final KeptPieces store;
     private final Scheduler scheduler;
     private final ReadCache cache;
     private final RunLimits limits;
 
     public RunMerger(ObjectStore store, Scheduler scheduler, ReadCache cache) {
-        this(store, scheduler, cache, RunLimits.DEFAULT);
+        this(new KeptPieces(store, 0), scheduler, cache, RunLimits.DEFAULT);
     }
 
-    RunMerger(ObjectStore store, Scheduler scheduler, ReadCache cache, RunLimits limits) {
+    RunMerger(KeptPieces store, Scheduler scheduler, ReadCache cache, RunLimits limits) {
         this.store = store;
         this.scheduler = scheduler;
         this.cache = cache;

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -9,12 +10,19 @@ import java.util.function.Supplier;
 
 /** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. It is safe to share, and worth sharing, since it keeps its buffers between calls. */
 public final class RunWriter {
+    private final KeptPieces store;
     private final ExternalSort sort;
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
 
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
-        this.sort = new ExternalSort(store, scheduler, RunLimits.DEFAULT);
+        this(store, scheduler, parquet, 0);
+    }
+
+    /** @param keptPieceBytes memory for the last pieces that it wrote, which its {@link #merger} reads from there */
+    public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, long keptPieceBytes) {
+        this.store = new KeptPieces(store, keptPieceBytes);
+        this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT);
         this.scheduler = scheduler;
         this.parquet = parquet;
     }
@@ -31,6 +39,10 @@ public final class RunWriter {
                         file.location(), file.rows(), sink -> scans.next().run(sink)))
                 .toList();
         return sort.sort(index.layout(), keys, piece, newLocation);
+    }
+
+    public RunMerger merger(ReadCache cache) {
+        return new RunMerger(store, scheduler, cache, RunLimits.DEFAULT);
     }
 
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */

@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,7 +13,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
 
     private record Open(String location, WriteBehind upload, DirectoryBuilder directory) {}
 
-    private final ObjectStore store;
+    private final KeptPieces store;
     private final Scheduler scheduler;
     private final Supplier<String> newLocation;
     private final Layout layout;
@@ -24,7 +23,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private @Nullable Open open;
 
     ShardWriter(
-            ObjectStore store,
+            KeptPieces store,
             Scheduler scheduler,
             Supplier<String> newLocation,
             Layout layout,
@@ -47,9 +46,12 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
         if (open == null) {
             String location = newLocation.get();
+            WriteBehind.Sent sent = piece
+                    ? (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength)
+                    : WriteBehind.Sent.RECYCLE;
             open = new Open(
                     location,
-                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes()),
+                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),
                     new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();

@@ -7,14 +7,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gathers small writes into large ones, and lets the store take each while the caller makes the next. */
 final class WriteBehind implements AutoCloseable {
+    /** Becomes the owner of each buffer once the store has taken its bytes. */
+    interface Sent {
+        Sent RECYCLE = (offset, buffer, length) -> Buffers.giveBack(buffer);
+
+        void accept(long offset, byte[] buffer, int length);
+    }
+
     private final Upload upload;
+    private final Sent sent;
     private final Scheduler scheduler;
     private final int writeBytes;
     private byte[] buffer = {};
     private int size;
+    private long sentBytes;
     private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
 
-    WriteBehind(Upload upload, Scheduler scheduler, int writeBytes) {
+    WriteBehind(Upload upload, Scheduler scheduler, int writeBytes, Sent sent) {
+        this.sent = sent;
         this.upload = upload;
         this.scheduler = scheduler;
         this.writeBytes = writeBytes;
@@ -45,7 +55,8 @@ final class WriteBehind implements AutoCloseable {
 
     private void send(byte[] bytes, int length) {
         upload.write(bytes, 0, length);
-        Buffers.giveBack(bytes);
+        sent.accept(sentBytes, bytes, length);
+        sentBytes += length;
     }
 
     /** Discards an unfinished object, once any write to it has ended. */

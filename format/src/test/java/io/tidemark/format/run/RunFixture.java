@@ -6,6 +6,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.wrapper.CountingStore;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ final class RunFixture implements AutoCloseable {
 
     final MemoryStore store = new MemoryStore();
 
+    final CountingStore counted = new CountingStore(store);
+    private final KeptPieces kept;
     private final SystemScheduler scheduler = new SystemScheduler();
     private final Layout layout;
     private final RunLimits limits;
@@ -32,9 +35,14 @@ final class RunFixture implements AutoCloseable {
     private int objects;
 
     RunFixture(Layout layout, RunLimits limits) {
+        this(layout, limits, 0);
+    }
+
+    RunFixture(Layout layout, RunLimits limits, long keptPieceBytes) {
+        this.kept = new KeptPieces(counted, keptPieceBytes);
         this.layout = layout;
         this.limits = limits;
-        this.sort = new ExternalSort(store, scheduler, limits);
+        this.sort = new ExternalSort(kept, scheduler, limits);
     }
 
     static KeyBatch batch(List<byte[]> keys) {
@@ -79,7 +87,7 @@ final class RunFixture implements AutoCloseable {
     }
 
     List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
-        RunMerger merger = new RunMerger(store, scheduler, new ReadCache(scheduler, 1 << 20), limits);
+        RunMerger merger = new RunMerger(kept, scheduler, new ReadCache(scheduler, 1 << 20), limits);
         return MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
                 .map(range -> merger.merge(layout, range, this::newLocation))
                 .toList();

@@ -32,7 +32,7 @@ class WriteBehindTest {
             }
         };
         try (SystemScheduler scheduler = new SystemScheduler();
-                WriteBehind out = new WriteBehind(failing, scheduler, 10)) {
+                WriteBehind out = new WriteBehind(failing, scheduler, 10, WriteBehind.Sent.RECYCLE)) {
             out.write(new byte[8], 8);
             out.write(new byte[8], 8);
             assertThatThrownBy(out::finish).hasMessage("The disk is full");

@@ -1,0 +1,36 @@
+package io.tidemark.format.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.wrapper.RequestKind;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class KeptPiecesTest {
+    /** Writes are large enough for their buffers to be recycled, and reads cross from one into the next. */
+    private static final RunLimits LIMITS = new RunLimits(1 << 26, 1 << 18, 4096, 10_000, 0, 1 << 16);
+
+    @ParameterizedTest
+    @EnumSource
+    void aMergeReadsFromTheStoreOnlyWhatTheBudgetLeftOut(Layout layout) {
+        long withNone = bytesReadByMerge(layout, 0);
+        assertThat(bytesReadByMerge(layout, withNone / 2)).isBetween(withNone / 3, withNone * 3 / 4);
+        assertThat(bytesReadByMerge(layout, 2 * withNone)).isZero();
+    }
+
+    private static long bytesReadByMerge(Layout layout, long keptBytes) {
+        Random random = new Random(5);
+        try (RunFixture fixture = new RunFixture(layout, LIMITS, keptBytes)) {
+            List<Run> pieces = Stream.generate(
+                            () -> fixture.index(List.of(KeyShape.INTEGERS.keys(random, 60_000)), true))
+                    .limit(4)
+                    .toList();
+            Run merged = fixture.merge(pieces, 3);
+            assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+            return fixture.counted.count(RequestKind.READ).bytes();
+        }
+    }
+}
