@@ -49,6 +49,9 @@ final class BuildCommand extends ScenarioCommand {
             description = "The first idle window. Later ones are as long as the last build. Default: ${DEFAULT-VALUE}.")
     int idleSeconds = 10;
 
+    @Option(names = "--list-commits", description = "Add the start and length of every commit to the report.")
+    boolean listCommits;
+
     @Override
     Function<Trial, Report> scenario() {
         if (repeats < 1 || warmups < 0 || checks < 0) {
@@ -66,6 +69,7 @@ final class BuildCommand extends ScenarioCommand {
                 maxRowsPerSecond,
                 checks,
                 Duration.ofSeconds(idleSeconds),
-                Duration.ofSeconds(readySeconds))::run;
+                Duration.ofSeconds(readySeconds),
+                listCommits)::run;
     }
 }

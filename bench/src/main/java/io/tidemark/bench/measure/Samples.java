@@ -26,6 +26,13 @@ public final class Samples {
                 .toArray());
     }
 
+    /** Each sample as its start in seconds after the origin, and its length in milliseconds. */
+    public synchronized List<double[]> since(long originNanos) {
+        return IntStream.range(0, starts.size())
+                .mapToObj(i -> new double[] {(starts.get(i) - originNanos) / 1e9, durations.get(i) / 1e6})
+                .toList();
+    }
+
     public Latency within(Window window) {
         return within(List.of(window));
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and drops indexes again and again. Under ingest, idle windows alternate with the builds, so that drift in the
@@ -16,6 +17,7 @@ import java.util.List;
  * @param rounds the indexes that are built at once, for each build of a repeat
  * @param minCommits repeats go on until the idle windows and the builds each hold this many commits
  * @param readyWindow how long commits are timed at the end with every index ready
+ * @param listCommits whether the report lists every commit
  */
 public record BuildScenario(
         List<List<IndexKind>> rounds,
@@ -25,7 +27,8 @@ public record BuildScenario(
         long maxRowsPerSecond,
         int checks,
         Duration firstIdleWindow,
-        Duration readyWindow) {
+        Duration readyWindow,
+        boolean listCommits) {
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
@@ -47,9 +50,22 @@ public record BuildScenario(
             double p99RisePercent,
             double p99RiseWhenReadyPercent) {}
 
-    record Figures(List<IndexBuild.Result> builds, Commits commitMs, List<Median> medians) {}
+    /** Windows are pairs of seconds. Writes and calls are a start in seconds and a length in milliseconds. */
+    record Trace(
+            List<double[]> idle,
+            List<double[]> building,
+            List<double[]> ready,
+            List<double[]> writes,
+            List<double[]> calls) {}
+
+    record Figures(
+            List<IndexBuild.Result> builds,
+            Commits commitMs,
+            List<Median> medians,
+            @Nullable Trace trace) {}
 
     public Report run(Trial trial) {
+        long origin = System.nanoTime();
         trial.startTraffic();
         if (trial.ingesting()) {
             trial.idle(WARM_UP);
@@ -90,7 +106,22 @@ public record BuildScenario(
                 new Commits(before, during, after, during.p99RisePercentOver(before), after.p99RisePercentOver(before));
         List<Median> medians =
                 rounds.stream().map(kinds -> median(kinds, builds)).toList();
-        return new Report(trial.summary(trial.verdict()), new Figures(builds, commits, medians));
+        Trace trace = listCommits
+                ? new Trace(
+                        seconds(idle, origin),
+                        seconds(windows(builds), origin),
+                        seconds(ready, origin),
+                        trial.ingest().writes().since(origin),
+                        trial.ingest().commitCalls().since(origin))
+                : null;
+        return new Report(trial.summary(trial.verdict()), new Figures(builds, commits, medians, trace));
+    }
+
+    private static List<double[]> seconds(List<Window> windows, long originNanos) {
+        return windows.stream()
+                .map(window ->
+                        new double[] {(window.fromNanos() - originNanos) / 1e9, (window.toNanos() - originNanos) / 1e9})
+                .toList();
     }
 
     private static void drop(Trial trial, List<IndexKind> kinds) {
