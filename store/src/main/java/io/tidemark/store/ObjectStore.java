@@ -36,9 +36,10 @@ public interface ObjectStore extends AutoCloseable {
         return JoinedReads.DISTANT.read(this, excerpt.etag(), excerpt.parts(), scheduler);
     }
 
-    /** As {@link #readParts}, for one part of an extent of the store's own. */
-    default byte[] readPart(Slice extent, long relativeOffset, long length, Scheduler scheduler) {
-        Excerpt excerpt = new Excerpt(extent, null, List.of(extent.slice(relativeOffset, length)));
+    /** As {@link #readParts}, for one part of an extent. */
+    default byte[] readPart(
+            Slice extent, @Nullable String etag, long relativeOffset, long length, Scheduler scheduler) {
+        Excerpt excerpt = new Excerpt(extent, etag, List.of(extent.slice(relativeOffset, length)));
         // A lone part shares its array with no other.
         return readParts(excerpt, scheduler).get(0).array();
     }

@@ -51,12 +51,12 @@ public final class Faults {
                 .build();
     }
 
-    /** Makes each server collect its garbage in full. */
-    void collectGarbage() {
+    /** The bytes of a server's live objects. The heap in use after a collection would count the garbage made since. */
+    long liveHeapBytes(String name) {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        for (LocalNode server : cluster.servers()) {
-            run(jcmd, Long.toString(server.pid()), "GC.run");
-        }
+        String histogram = run(jcmd, Long.toString(cluster.node(name).pid()), "GC.class_histogram")
+                .strip();
+        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
     }
 
     public void freeze(List<String> names) {
@@ -94,17 +94,16 @@ public final class Faults {
         run("sh", "-c", "kill -" + signal + " " + cluster.node(name).pid());
     }
 
-    private static void run(String... command) {
+    private static String run(String... command) {
         try {
-            Process ended = new ProcessBuilder(command)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .onExit()
-                    .join();
+            Process process = new ProcessBuilder(command).start();
+            String output = process.inputReader().readAllAsString();
+            Process ended = process.onExit().join();
             if (ended.exitValue() != 0) {
                 throw ErrorCode.INTERNAL.error(
                         "Cannot run " + List.of(command) + ": it exited with " + ended.exitValue());
             }
+            return output;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

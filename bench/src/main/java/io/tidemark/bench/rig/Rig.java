@@ -85,10 +85,8 @@ public final class Rig implements AutoCloseable {
     }
 
     public long largestLiveServerHeap() {
-        faults().collectGarbage();
-        return servers.stream()
-                .flatMap(url -> stats.of(url).stream())
-                .mapToLong(reading -> reading.required("heap_used_bytes").asLong())
+        return faults().servers().stream()
+                .mapToLong(faults()::liveHeapBytes)
                 .max()
                 .orElse(0);
     }

@@ -6,6 +6,7 @@ import io.tidemark.bench.measure.UsageMeter;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.rig.Faults;
 import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.bench.workload.Traffic;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import java.time.Duration;
@@ -36,11 +37,12 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
             throw ErrorCode.INVALID.error("Cannot soak a table with no writers. Leave out --quiet.");
         }
         new IndexBuild(trial, load.indexes(), 0).awaitReady();
+        load.warmUp(trial, duration.multipliedBy(3));
         trial.startTraffic();
         Stage early = measure(trial, earlyCommits);
         UsageMeter meter = trial.rig().meter();
         int before = trial.ledger().size();
-        awaitCommits(trial, lateCommits);
+        awaitStage(trial, lateCommits);
         Usage used = meter.read();
         double commits = Math.max(1, trial.ledger().size() - before);
         StandingCost cost = new StandingCost(
@@ -54,18 +56,17 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
     }
 
     private Stage measure(Trial trial, int commits) {
-        awaitCommits(trial, commits);
-        load.warmUp(trial, duration);
-        int reached = trial.ledger().size();
+        awaitStage(trial, commits);
+        load.warmUp(trial, duration.dividedBy(2));
         List<JsonNode> samples = new ArrayList<>();
         List<LookupLoad.Result> lookups = load.run(trial, () -> {
-            for (long i = 0; i <= duration.dividedBy(SAMPLE_INTERVAL); i++) {
+            for (long i = 0; i < duration.dividedBy(SAMPLE_INTERVAL); i++) {
                 samples.add(trial.get(""));
                 trial.idle(SAMPLE_INTERVAL);
             }
         });
         return new Stage(
-                reached,
+                trial.ledger().size(),
                 lookups,
                 mean(samples, "/indexes/0/runs"),
                 mean(samples, "/unsettled_keys"),
@@ -73,9 +74,12 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
                 restartSeconds(trial, samples.getLast().required("name").asText()));
     }
 
-    private static void awaitCommits(Trial trial, int commits) {
+    /** Returns early by the length of a stage, so that the stage ends at that many commits. */
+    private void awaitStage(Trial trial, int commits) {
+        Traffic traffic = trial.workload().traffic();
+        long during = duration.multipliedBy(3L * traffic.writers()).dividedBy(2).dividedBy(traffic.period());
         trial.rig().console().say("Waiting for %,d commits", commits);
-        while (trial.ledger().size() < commits) {
+        while (trial.ledger().size() < commits - during) {
             trial.idle(SAMPLE_INTERVAL);
         }
     }

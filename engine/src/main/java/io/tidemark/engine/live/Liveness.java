@@ -125,7 +125,7 @@ public final class Liveness {
     private FileCheck checkRows(DataFile file, int[] positions) {
         FileCheck check = check(file);
         KeyEncoder encoder = new KeyEncoder(keyColumns);
-        List<Object[]> rows = readers.parquet().open(file.source()).fetch(keyColumns, positions);
+        List<Object[]> rows = readers.parquet().fetch(file.source(), keyColumns, positions);
         for (int i = 0; i < positions.length; i++) {
             byte[] key = encoder.encode(rows.get(i));
             check.offer(positions[i], key, 0, key.length);

@@ -21,14 +21,15 @@ final class CandidateFinder {
     private final List<Long> fromTail = new ArrayList<>();
     private final KeyRanges remaining;
     private final boolean oneKey;
+    private final boolean askedTail;
 
     CandidateFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
         this.view = view;
         this.index = index;
         this.trace = trace;
-        this.oneKey = ranges.ranges().size() == 1 && ranges.allExact();
-        this.remaining =
-                index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact() ? answerFromTail(ranges) : ranges;
+        this.oneKey = ranges.oneKey();
+        this.askedTail = index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact();
+        this.remaining = askedTail ? answerFromTail(ranges) : ranges;
     }
 
     /** Counts the keys that the tail answered too: a row of one of them matches the lookup, but supersedes no other key. */
@@ -43,10 +44,21 @@ final class CandidateFinder {
         if (remaining.ranges().isEmpty()) {
             return;
         }
-        view.fanout().map(List.copyOf(index.coverage().runs().values()), run -> search(run, window));
+        // A key that is left has no write in the tail, or its last one has moved to another file and superseded the
+        // rest.
+        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+        List<StoredRun> runs = index.coverage().runs().values().stream()
+                .filter(run -> !(askedTail && tailed.holds(index, run)))
+                .toList();
+        int spared = index.coverage().runs().size() - runs.size();
+        if (spared > 0) {
+            trace.readIndex(1, () -> "The tail stands in for " + spared + " runs of unsettled commits");
+        }
+        view.fanout().map(runs, run -> search(run, window));
         List<DataFile> debt = index.coverage().debt().stream()
                 .map(view::file)
                 .filter(Objects::nonNull)
+                .filter(file -> !(askedTail && tailed.holds(file)))
                 .toList();
         view.fanout().map(debt, file -> scan(file, window));
     }

@@ -28,7 +28,7 @@ final class Fanout {
 
     <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> step) {
         List<B> results = new ArrayList<>(inputs.size());
-        boolean cold = store.usefulParallelism() >= COLD_PARALLELISM;
+        boolean cold = cold();
         long start = scheduler.nanoTime();
         while (results.size() < inputs.size()) {
             int helpers = !cold && scheduler.since(start).compareTo(SLOW) < 0
@@ -45,6 +45,23 @@ final class Fanout {
             }
         }
         return results;
+    }
+
+    boolean cold() {
+        return store.usefulParallelism() >= COLD_PARALLELISM;
+    }
+
+    /** For work that only saves time. Nobody waits for it, or hears of its failure. */
+    void startIfFree(Runnable work) {
+        if (borrow(1) == 1) {
+            scheduler.start(() -> {
+                try {
+                    work.run();
+                } finally {
+                    giveBack(1);
+                }
+            });
+        }
     }
 
     // Half of what is free, so that the next lookup finds some too.

@@ -40,6 +40,10 @@ record KeyRanges(List<KeyRange> ranges) {
                         Arrays.equals(range.to(), KeyRange.exactly(range.from()).to()));
     }
 
+    boolean oneKey() {
+        return ranges.size() == 1 && allExact();
+    }
+
     boolean contains(byte[] bytes, int start, int end) {
         int low = 0;
         int high = ranges.size();

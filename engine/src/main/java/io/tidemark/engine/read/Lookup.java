@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookup implements ReadAhead.Reads {
     private static final int MAX_WINDOW = 1 << 21;
-    private static final int FIRST_WINDOW = 1 << 16;
-    private static final int WINDOW_GROWTH = 8;
-    private static final int FIRST_BATCH = 32;
+    private static final int FIRST_WINDOW = 1 << 11;
+    private static final int WINDOW_GROWTH = 16;
+    static final int FIRST_BATCH = 32;
     private static final int MAX_BATCH = 1 << 13;
     private static final int BATCH_GROWTH = 4;
     private static final long MAX_BATCH_BYTES = 8 << 20;

@@ -8,11 +8,13 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns candidates into rows. It drops the dead ones, and those that only share a hash with what was asked for. */
@@ -23,6 +25,7 @@ final class RowFetcher {
     private record Fetched(List<Row> rows, FileCheck check) {}
 
     private final TableView view;
+    private final SharedFetches fetches;
     private final KeyRanges ranges;
     private final ReadTrace trace;
     private final int wantedColumns;
@@ -33,8 +36,15 @@ final class RowFetcher {
     private final List<Column> hashedColumns;
     private final List<Column> keyColumns;
 
-    RowFetcher(TableView view, IndexSpec index, KeyRanges ranges, List<Column> wanted, ReadTrace trace) {
+    RowFetcher(
+            TableView view,
+            SharedFetches fetches,
+            IndexSpec index,
+            KeyRanges ranges,
+            List<Column> wanted,
+            ReadTrace trace) {
         this.view = view;
+        this.fetches = fetches;
         this.ranges = ranges;
         this.trace = trace;
         this.wantedColumns = wanted.size();
@@ -83,18 +93,23 @@ final class RowFetcher {
 
     private Fetched fetch(Candidates candidates) {
         DataFile file = candidates.file();
-        DeletionVector vector = view.readers().vector(file);
-        int[] positions = Arrays.stream(candidates.positions())
-                .filter(position -> !vector.kills(position, view.instant()))
-                .toArray();
+        boolean overlap = candidates.positions().length == 1 && startSlowVector(file);
+        int[] positions = overlap
+                ? candidates.positions()
+                : Arrays.stream(candidates.positions())
+                        .filter(sparedByVector(file))
+                        .toArray();
         boolean unsettled = view.liveness().unsettled(file);
         List<Column> columns = unsettled ? unsettledColumns : settledColumns;
         List<Object[]> values = read(file, columns, positions);
         @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
         @Nullable KeyBatch keys = unsettled ? keysOf(values, columns, keyColumns) : null;
         Fetched fetched = new Fetched(new ArrayList<>(), view.liveness().check(file));
+        IntPredicate spared = overlap ? sparedByVector(file) : _ -> true;
         for (int i = 0; i < positions.length; i++) {
-            if (hashed == null || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1])) {
+            if (spared.test(positions[i])
+                    && (hashed == null
+                            || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1]))) {
                 if (keys != null) {
                     fetched.check().offer(positions[i], keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
                 }
@@ -105,13 +120,29 @@ final class RowFetcher {
         return fetched;
     }
 
+    /** One row is most likely live, so it is fetched while a vector that must come from the store is on its way. */
+    private boolean startSlowVector(DataFile file) {
+        boolean slow = view.fanout().cold()
+                && file.vector() instanceof VectorRef stored
+                && !view.readers().vectors().cached(stored.slice());
+        if (slow) {
+            view.fanout().startIfFree(() -> view.readers().vector(file));
+        }
+        return slow;
+    }
+
+    private IntPredicate sparedByVector(DataFile file) {
+        DeletionVector vector = view.readers().vector(file);
+        return position -> !vector.kills(position, view.instant());
+    }
+
     private List<Object[]> read(DataFile file, List<Column> columns, int[] positions) {
         if (columns.isEmpty() || positions.length == 0) {
             return Collections.nCopies(positions.length, new Object[0]);
         }
         trace.fetchedRows(() -> "Fetched " + positions.length + " candidates from "
                 + file.source().location());
-        return view.readers().parquet().open(file.source()).fetch(columns, positions);
+        return fetches.fetch(file, columns, positions);
     }
 
     private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, List<Column> keyColumns) {

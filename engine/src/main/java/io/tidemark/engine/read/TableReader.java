@@ -13,23 +13,30 @@ import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Answers the reads of one table at any retained instant. It holds the table's tail, so a server keeps one. */
 public final class TableReader {
+    private record Question(IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns) {}
+
     private final Readers readers;
     private final Fanout fanout;
     private final TableSource source;
     private final Recovery recovery;
     private final RollingTail tail;
+    private final HeadStart headStart;
+    private final Warmth warmth;
+    private final long smallRunRows;
 
     public TableReader(NodeContext context, TableSource source) {
         this.readers = Readers.of(context);
@@ -37,6 +44,40 @@ public final class TableReader {
         this.source = source;
         this.recovery = new Recovery(source);
         this.tail = new RollingTail(readers.tailLoader(), context.scheduler());
+        this.headStart = new HeadStart(source, fanout, context.scheduler());
+        this.warmth = new Warmth(readers);
+        this.smallRunRows = context.settings().smallRunRows();
+    }
+
+    /** For a server that starts: loads what lookups need, and runs one on each index so that their code is loaded. */
+    public void warmUp() {
+        TableState state = source.known();
+        List<Index> ready =
+                state.indexes().values().stream().filter(Index::ready).toList();
+        if (ready.isEmpty()) {
+            return;
+        }
+        warmth.noteLookup();
+        keepWarm();
+        state.filesAt(state.instant()).findFirst().ifPresent(file -> {
+            for (Index index : ready) {
+                Object[] value = readers.parquet()
+                        .fetch(file.source(), index.spec().columns(), new int[] {0})
+                        .getFirst();
+                count(index.name(), _ -> Condition.equalTo(value), ReadOptions.LATEST.withLimit(1));
+            }
+        });
+    }
+
+    /** Call about once a second. It does nothing for a table that has had no lookup lately. */
+    public void keepWarm() {
+        if (warmth.wanted()) {
+            TableState state = source.known();
+            CompletableFuture<?> directories =
+                    readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
+            view(state, state.instant());
+            readers.scheduler().await(directories);
+        }
     }
 
     public Answer scan(ReadOptions options) {
@@ -51,19 +92,26 @@ public final class TableReader {
 
     /** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
-        TableState state = source.fresh();
-        IndexSpec index = ready(state.index(indexName)).spec();
-        KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
-        PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()));
-        List<Column> columns = columns(state.schema(), options);
+        warmth.noteLookup();
+        SharedFetches fetches = new SharedFetches(readers);
+        TableState state = headStart.fresh(known -> {
+            Question early = question(known, indexName, condition, options);
+            if (early.ranges().oneKey()) {
+                fetches.share();
+                long limit = Math.min(options.limit(), Lookup.FIRST_BATCH - 1);
+                var unused = rows(early, known, early.start().lastAddress(), limit, fetches, new ReadTrace(false))
+                        .hasNext();
+            }
+        });
+        Question question = question(state, indexName, condition, options);
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query = (now, after) -> {
-            TableView view = view(now, start.instant());
-            CandidateFinder finder = new CandidateFinder(view, ready(now.index(index.id())), ranges, trace);
-            RowFetcher fetcher = new RowFetcher(view, index, ranges, columns, trace);
-            return Lookup.rows(view, finder, fetcher, after, options.limit());
-        };
-        return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
+        ResumingRows.Query query = (now, after) -> rows(question, now, after, options.limit(), fetches, trace);
+        return new Answer(
+                question.start(),
+                question.columns(),
+                options,
+                trace,
+                new ResumingRows(recovery, query, state, question.start()));
     }
 
     /** Counts the rows that {@link #lookup} would return. */
@@ -105,6 +153,23 @@ public final class TableReader {
                     at == null ? state.instant() : at,
                     view -> new Verifier(view, ready(view.state().index(indexId))).verify());
         });
+    }
+
+    private static Question question(
+            TableState state, String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        IndexSpec index = ready(state.index(indexName)).spec();
+        KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
+        PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()));
+        return new Question(index, ranges, start, columns(state.schema(), options));
+    }
+
+    private Iterator<Row> rows(
+            Question question, TableState state, long after, long limit, SharedFetches fetches, ReadTrace trace) {
+        TableView view = view(state, question.start().instant());
+        IndexSpec index = question.index();
+        CandidateFinder finder = new CandidateFinder(view, ready(state.index(index.id())), question.ranges(), trace);
+        RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
+        return Lookup.rows(view, finder, fetcher, after, limit);
     }
 
     /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */

@@ -8,6 +8,11 @@ public interface TableSource {
     /** A state that has every commit that was acknowledged before this call. */
     TableState fresh();
 
+    /** The newest state that is at hand, which may lack commits. */
+    default TableState known() {
+        return fresh();
+    }
+
     /** Asks for the run to be discarded, so that its files are indexed again. */
     void reportDamagedRun(long indexId, long runId);
 

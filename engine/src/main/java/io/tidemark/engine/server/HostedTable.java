@@ -32,6 +32,7 @@ import java.util.function.Function;
 
 /** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
 final class HostedTable implements TableSource {
+    private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final Duration FIRST_PURGE_PAUSE = Duration.ofSeconds(10);
@@ -57,6 +58,12 @@ final class HostedTable implements TableSource {
     HostedTable started() {
         if (started.compareAndSet(false, true)) {
             AtomicInteger purges = new AtomicInteger();
+            host.lifetime()
+                    .repeatWhile(
+                            () -> purges.get() == 0,
+                            "Warming table " + id,
+                            WARMING_INTERVAL,
+                            () -> reader().keepWarm());
             host.lifetime()
                     .repeatWhile(
                             () -> purges.get() <= MOST_DOUBLINGS,
@@ -95,6 +102,11 @@ final class HostedTable implements TableSource {
             throw Server.noSuchTable(state.name());
         }
         return state;
+    }
+
+    @Override
+    public TableState known() {
+        return timeline.known().state();
     }
 
     @Override

@@ -59,6 +59,11 @@ public final class Server implements AutoCloseable {
         catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> tables.find(name)));
     }
 
+    /** Returns when the open tables are ready for quick lookups. */
+    public void warmUp() {
+        tables.named().forEach(table -> host.lifetime().attempt("Warming a table", table.reader()::warmUp));
+    }
+
     public TableState createTable(TableDefinition definition) {
         String id = host.node().scheduler().uniqueName();
         return createTable(

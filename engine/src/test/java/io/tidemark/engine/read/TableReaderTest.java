@@ -9,12 +9,15 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.read.HandDrivenTable.Batch;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -183,6 +186,56 @@ class TableReaderTest {
         table.settle();
         assertThat(drain(reader.lookup("by_id", columns -> Condition.equalTo("asked"), LATEST)))
                 .containsExactly(List.of("asked", "A", 0L));
+    }
+
+    @Test
+    void aRecordKeyLookupReadsNoRunOrDebtOfUnsettledCommits() {
+        table.upsert(row("old", "A"));
+        table.settle();
+        table.upsert(row("new", "A"));
+        table.commit(List.of(new Batch(List.<Object[]>of(row("straggler", "A")), false)), false);
+
+        Answer answer = reader.lookup("by_id", columns -> Condition.equalTo("old"), LATEST.withExplain());
+
+        assertThat(drain(answer)).containsExactly(List.of("old", "A", 0L));
+        assertThat(answer.stats().filesScanned()).isZero();
+        assertThat(answer.explain())
+                .filteredOn(line -> line.startsWith("Run "))
+                .singleElement()
+                .asString()
+                .startsWith("Run 0 ");
+    }
+
+    @Test
+    void aHeadStartOnAStaleStateLeavesTheAnswerFresh() {
+        table.upsert(row("changed", "A"), row("same", "A"));
+        table.settle();
+        TableState stale = table.fresh();
+        table.upsert(row("changed", "B"));
+        AtomicInteger headStarts = new AtomicInteger();
+        TableReader distant = new TableReader(table.context, new TableSource() {
+            @Override
+            public TableState fresh() {
+                table.scheduler.sleep(Duration.ofMillis(20));
+                return table.fresh();
+            }
+
+            @Override
+            public TableState known() {
+                headStarts.incrementAndGet();
+                return stale;
+            }
+
+            @Override
+            public void reportDamagedRun(long indexId, long runId) {}
+        });
+
+        while (headStarts.get() < 4) {
+            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("changed"), LATEST)))
+                    .containsExactly(List.of("changed", "B", 2L));
+            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("same"), LATEST)))
+                    .containsExactly(List.of("same", "A", 1L));
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.read.FileEnd;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.schema.Column;
@@ -18,6 +19,7 @@ import io.tidemark.format.schema.Types;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
@@ -77,13 +79,18 @@ public final class ParquetFiles {
     }
 
     public ParquetReader open(ParquetSource source) {
-        StoredFile file = new StoredFile(store, source.location(), source.etag());
-        Footer footer = cache.get(
-                new FooterKey(source.location(), source.size(), source.footerChecksum()),
-                () -> readFooter(file, source),
-                Footer::sizeInBytes);
-        return new ParquetReader(
-                new OpenFile(file, source.size(), source.footerChecksum(), footer, scheduler, cache), source.binding());
+        StoredFile file = stored(source);
+        return reader(source, footer(source, start -> file.read(start, source.size())), FileEnd.NONE);
+    }
+
+    /** As {@link ParquetReader#fetch}. If the footer is not cached, its read brings the page indexes too. */
+    public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions) {
+        FileEnd[] end = {FileEnd.NONE};
+        Footer footer = footer(source, start -> {
+            end[0] = FileEnd.read(stored(source), source.size(), source.footerLength(), scheduler);
+            return end[0].copyFrom(start);
+        });
+        return reader(source, footer, end[0]).fetch(columns, ascendingPositions);
     }
 
     public List<FileField> fieldsOf(String location) {
@@ -95,9 +102,26 @@ public final class ParquetFiles {
                         .fields());
     }
 
-    private static Footer readFooter(StoredFile file, ParquetSource source) {
+    private StoredFile stored(ParquetSource source) {
+        return new StoredFile(store, source.location(), source.etag());
+    }
+
+    private ParquetReader reader(ParquetSource source, Footer footer, FileEnd end) {
+        return new ParquetReader(
+                new OpenFile(stored(source), source.size(), source.footerChecksum(), footer, end, scheduler, cache),
+                source.binding());
+    }
+
+    private Footer footer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
+        return cache.get(
+                new FooterKey(source.location(), source.size(), source.footerChecksum()),
+                () -> readFooter(source, bytesFrom),
+                Footer::sizeInBytes);
+    }
+
+    private static Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
         long start = source.size() - source.footerLength();
-        Trailer trailer = new Trailer(source.location(), start, file.read(start, source.size()));
+        Trailer trailer = new Trailer(source.location(), start, bytesFrom.apply(start));
         if (trailer.checksum() != source.footerChecksum()) {
             throw new DamagedObjectException(source.location(), "its footer is not the one that was committed");
         }

@@ -101,6 +101,11 @@ public final class RunReader {
                 (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
     }
 
+    /** Puts a shard's directory into the cache. */
+    public void loadDirectory(Layout layout, Shard shard) {
+        ShardReader.open(store, cache, limits, layout, shard.address());
+    }
+
     private int visit(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
         List<Shard> shards = new ArrayList<>();
         for (Shard shard : run.shards()) {

@@ -127,8 +127,8 @@ public final class ShardReader {
     /** As {@link #read}, through the store's cache if it has one. */
     Chunk readExcerpt(ObjectStore store, Scheduler scheduler, int from, int to) {
         int offset = directory.start(from);
-        return checked(
-                new Chunk(store.readPart(slice, offset, directory.start(to) - offset, scheduler), offset, from, to));
+        return checked(new Chunk(
+                store.readPart(slice, null, offset, directory.start(to) - offset, scheduler), offset, from, to));
     }
 
     private Chunk checked(Chunk chunk) {

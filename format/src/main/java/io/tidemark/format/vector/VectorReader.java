@@ -16,6 +16,10 @@ public final class VectorReader {
         this.cache = cache;
     }
 
+    public boolean cached(Slice slice) {
+        return cache.ifPresent(new CacheKey(slice)) != null;
+    }
+
     public DeletionVector read(Slice slice) {
         return cache.get(
                 new CacheKey(slice),

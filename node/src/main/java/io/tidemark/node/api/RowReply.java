@@ -19,6 +19,9 @@ final class RowReply {
     /** How long a lookup's rows may wait for more to share their packet. */
     private static final long HOLD_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** An answer with this many rows sends them at once, since its next rows may wait for many reads. */
+    private static final int FIRST_ROWS = 16;
+
     private final Exchange exchange;
     private final MediaType format;
     private final CsvOptions csv;
@@ -47,7 +50,7 @@ final class RowReply {
                 ReadMemory.followAnswer(exchange, rows);
             }
             row = answer.hasNext() ? answer.next() : null;
-            if (lookup && row != null && System.nanoTime() - heldSince > HOLD_NANOS) {
+            if (lookup && row != null && (rows == FIRST_ROWS || System.nanoTime() - heldSince > HOLD_NANOS)) {
                 output.flush();
                 exchange.push();
                 heldSince = System.nanoTime();

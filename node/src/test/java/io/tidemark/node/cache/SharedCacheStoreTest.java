@@ -126,7 +126,7 @@ class SharedCacheStoreTest {
     private long storeReadsFor(Member member) {
         long before = distant.count(RequestKind.READ).requests();
         for (int i = 0; i < OBJECTS; i++) {
-            assertThat(member.store().readPart(new Slice("tables/t/" + i, 0, OBJECT_BYTES), i, 100, scheduler))
+            assertThat(member.store().readPart(new Slice("tables/t/" + i, 0, OBJECT_BYTES), null, i, 100, scheduler))
                     .isEqualTo(Arrays.copyOfRange(contents(i), i, i + 100));
         }
         return distant.count(RequestKind.READ).requests() - before;

@@ -7,4 +7,10 @@ import io.tidemark.format.parquet.footer.StoredFile;
 
 /** A file whose footer has been checked, and the means to read it. */
 public record OpenFile(
-        StoredFile stored, long size, int footerChecksum, Footer footer, Scheduler scheduler, ReadCache cache) {}
+        StoredFile stored,
+        long size,
+        int footerChecksum,
+        Footer footer,
+        FileEnd end,
+        Scheduler scheduler,
+        ReadCache cache) {}

@@ -13,16 +13,8 @@ import java.util.function.IntFunction;
 final class RangeReads {
     private static final JoinedReads IN_BULK = new JoinedReads(0, 32);
 
-    final class Range {
-        private final int index;
-
-        private Range(int index) {
-            this.index = index;
-        }
-
-        ByteBuffer bytes() {
-            return read.get(index);
-        }
+    interface Range {
+        ByteBuffer bytes();
     }
 
     private final OpenFile file;
@@ -34,8 +26,13 @@ final class RangeReads {
     }
 
     Range add(long start, long end) {
+        ByteBuffer held = file.end().range(start, end);
+        if (held != null) {
+            return () -> held;
+        }
+        int index = ranges.size();
         ranges.add(new Slice(file.stored().location(), start, end - start));
-        return new Range(ranges.size() - 1);
+        return () -> read.get(index);
     }
 
     /** For scans, which no cache should keep. Reads into arrays of at least the wanted length, and returns them. */
