@@ -2,12 +2,14 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +18,18 @@ public final class Timeline {
     private static final int MAX_READ_AHEAD = 32;
     private static final int SLOTS_PER_BOUNDARY_CHECK = 512;
 
+    /** A read waits this long for the confirmation in flight, and then starts its own beside it. */
+    private static final Duration PATIENCE = Duration.ofMillis(10);
+
+    private static final int MOST_OVERTAKERS = 4;
+    private static final int MOST_BYTES_TO_REPLAY_TWICE = 256 << 10;
+
     private final TableLog log;
     private final Scheduler scheduler;
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
+    private int overtakers;
     private final AtomicLong promisedInstant = new AtomicLong();
 
     public Timeline(TableLog log, Scheduler scheduler) {
@@ -40,19 +49,26 @@ public final class Timeline {
 
     /** A head at least as new as the log was when this call began. Concurrent calls share one confirmation. */
     public Head fresh() {
+        return fresh(head.slot() > 0);
+    }
+
+    private Head fresh(boolean mayOvertake) {
         CompletableFuture<Head> confirmation;
         boolean first;
         synchronized (this) {
-            // Never the confirmation in flight: it may have looked before this call began.
-            if (nextConfirmation == null) {
-                nextConfirmation = new CompletableFuture<>();
-            }
-            confirmation = nextConfirmation;
+            // Never a confirmation in flight: it may have looked before this call began.
+            confirmation = Objects.requireNonNullElseGet(nextConfirmation, CompletableFuture::new);
             first = !confirming;
             confirming = true;
+            nextConfirmation = first ? null : confirmation;
         }
         if (first) {
-            confirm();
+            confirm(confirmation);
+        } else if (mayOvertake && !scheduler.awaitDone(confirmation, PATIENCE) && claimToOvertake(confirmation)) {
+            complete(confirmation, this::overtake);
+            synchronized (this) {
+                overtakers--;
+            }
         }
         return scheduler.await(confirmation);
     }
@@ -87,15 +103,23 @@ public final class Timeline {
         return head;
     }
 
-    private void confirm() {
-        CompletableFuture<Head> confirmation;
+    private void confirm(CompletableFuture<Head> confirmation) {
+        complete(confirmation, () -> head.slot() == 0 ? load() : advance(readToEnd(head)));
+        CompletableFuture<Head> next;
         synchronized (this) {
-            confirmation = Objects.requireNonNull(nextConfirmation);
+            next = nextConfirmation;
             nextConfirmation = null;
+            confirming = next != null;
         }
+        if (next != null) {
+            scheduler.start(() -> confirm(next));
+        }
+    }
+
+    private void complete(CompletableFuture<Head> confirmation, Supplier<Head> findEnd) {
         try {
             long promised = promisedInstant.get();
-            Head end = head.slot() == 0 ? load() : advance(readToEnd(head));
+            Head end = findEnd.get();
             if (end.state().instant() < promised) {
                 throw log.missingSlot(end.slot() + 1);
             }
@@ -103,13 +127,24 @@ public final class Timeline {
         } catch (RuntimeException | Error e) {
             confirmation.completeExceptionally(e);
         }
-        synchronized (this) {
-            confirming = nextConfirmation != null;
-            if (!confirming) {
-                return;
-            }
+    }
+
+    private synchronized boolean claimToOvertake(CompletableFuture<Head> confirmation) {
+        if (!confirmation.equals(nextConfirmation) || overtakers == MOST_OVERTAKERS) {
+            return false;
         }
-        scheduler.start(this::confirm);
+        nextConfirmation = null;
+        overtakers++;
+        return true;
+    }
+
+    /** Leaves a checkpoint or a long stretch of the log to the confirmations that run in turn, so it is loaded once. */
+    private Head overtake() {
+        Head from = head;
+        List<byte[]> batches = readAfter(from.slot());
+        boolean light = batches.size() < SLOTS_PER_BOUNDARY_CHECK
+                && batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_TO_REPLAY_TWICE;
+        return light && log.trusts(from.slot() + 1) ? advance(replay(from, batches)) : fresh(false);
     }
 
     private Head load() {
@@ -129,15 +164,21 @@ public final class Timeline {
                 reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
                 continue;
             }
-            for (byte[] batch : batches) {
-                // This server's own sequencer may have applied the slot already.
-                Head shared = head;
-                reached = shared.slot() == reached.slot() + 1 ? shared : log.replay(reached, batch);
-            }
+            reached = replay(reached, batches);
             if (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
                 return reached;
             }
         }
+    }
+
+    private Head replay(Head from, List<byte[]> batches) {
+        Head reached = from;
+        for (byte[] batch : batches) {
+            // This server's own sequencer, or another confirmation, may have applied the slot already.
+            Head shared = head;
+            reached = shared.slot() == reached.slot() + 1 ? shared : log.replay(reached, batch);
+        }
+        return reached;
     }
 
     /** Reads up to the first absent slot, further ahead the longer the log turns out to be. */

@@ -8,6 +8,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.Fixtures;
@@ -21,9 +22,11 @@ import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,35 @@ class LogTest {
                         .retainedFiles()
                         .map(file -> file.source().location()))
                 .containsExactly("kept");
+    }
+
+    @Test
+    void aReadOvertakesAStuckConfirmationAndSeesLaterCommits() {
+        AtomicBoolean stickOnce = new AtomicBoolean();
+        CompletableFuture<Boolean> stuck = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        Timeline timeline = follower(new ForwardingStore(store) {
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                if (stickOnce.getAndSet(false)) {
+                    stuck.complete(true);
+                    scheduler.await(released);
+                }
+                return inner.stat(location);
+            }
+        });
+        Sequencer sequencer = lead(store);
+        timeline.fresh();
+        stickOnce.set(true);
+        CompletableFuture<Head> first = scheduler.fork(timeline::fresh);
+        scheduler.await(stuck);
+
+        long instant = record(sequencer, commit("a"));
+
+        assertThat(timeline.fresh().state().instant()).isEqualTo(instant);
+        released.complete(true);
+        scheduler.await(first);
+        assertThat(timeline.known().state().instant()).isEqualTo(instant);
     }
 
     @Test
