@@ -67,6 +67,11 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         return morePages ? Optional.of(new PageToken(instant(), lastAddress, start.query()).text()) : Optional.empty();
     }
 
+    /** How many rows a lookup has found to check so far, up to its limit. It tells early that an answer will be long. */
+    public long candidates() {
+        return Math.min(trace.candidates(), options.limit());
+    }
+
     public ReadStats stats() {
         return trace.stats();
     }

@@ -25,6 +25,7 @@ final class Lookup implements ReadAhead.Reads {
     private final TableView view;
     private final CandidateFinder finder;
     private final RowFetcher fetcher;
+    private final ReadTrace trace;
     private final long limit;
     private long searchedThrough;
     private int windowSize;
@@ -33,19 +34,22 @@ final class Lookup implements ReadAhead.Reads {
     private int next;
     private long planned;
 
-    private Lookup(TableView view, CandidateFinder finder, RowFetcher fetcher, long after, long limit) {
+    private Lookup(
+            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         this.view = view;
         this.finder = finder;
         this.fetcher = fetcher;
+        this.trace = trace;
         this.limit = limit;
         this.searchedThrough = after;
         this.windowSize = FIRST_WINDOW;
         this.batchSize = (int) Math.min(FIRST_BATCH - 1, limit) + 1;
     }
 
-    static Iterator<Row> rows(TableView view, CandidateFinder finder, RowFetcher fetcher, long after, long limit) {
+    static Iterator<Row> rows(
+            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
-                view.readers().scheduler(), BATCHES_AHEAD, new Lookup(view, finder, fetcher, after, limit));
+                view.readers().scheduler(), BATCHES_AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
     }
 
     @Override
@@ -69,6 +73,7 @@ final class Lookup implements ReadAhead.Reads {
             window = search(id -> false);
         }
         candidates = window.finish();
+        trace.foundCandidates(candidates.length);
         next = 0;
         searchedThrough = window.ceiling();
         windowSize = Math.min(MAX_WINDOW, windowSize * WINDOW_GROWTH);

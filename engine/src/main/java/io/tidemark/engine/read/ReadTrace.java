@@ -14,6 +14,7 @@ final class ReadTrace {
     private long indexReads;
     private long dataReads;
     private long filesScanned;
+    private long candidates;
 
     ReadTrace(boolean explain) {
         this.explain = explain;
@@ -32,6 +33,14 @@ final class ReadTrace {
     synchronized void scannedFile(Supplier<String> why) {
         filesScanned++;
         note(why);
+    }
+
+    synchronized void foundCandidates(int count) {
+        candidates += count;
+    }
+
+    synchronized long candidates() {
+        return candidates;
     }
 
     synchronized void note(Supplier<String> line) {

@@ -169,7 +169,7 @@ public final class TableReader {
         IndexSpec index = question.index();
         CandidateFinder finder = new CandidateFinder(view, ready(state.index(index.id())), question.ranges(), trace);
         RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
-        return Lookup.rows(view, finder, fetcher, after, limit);
+        return Lookup.rows(view, finder, fetcher, trace, after, limit);
     }
 
     /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */

@@ -19,8 +19,11 @@ final class RowReply {
     /** How long a lookup's rows may wait for more to share their packet. */
     private static final long HOLD_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** An answer with this many rows sends them at once, since its next rows may wait for many reads. */
-    private static final int FIRST_ROWS = 16;
+    /**
+     * A lookup with more candidates sends its first row at once, since later ones may wait for many reads. A smaller one
+     * holds it, so that an error can still be the reply's status.
+     */
+    private static final int MOST_CANDIDATES_TO_HOLD = 512;
 
     private final Exchange exchange;
     private final MediaType format;
@@ -50,7 +53,8 @@ final class RowReply {
                 ReadMemory.followAnswer(exchange, rows);
             }
             row = answer.hasNext() ? answer.next() : null;
-            if (lookup && row != null && (rows == FIRST_ROWS || System.nanoTime() - heldSince > HOLD_NANOS)) {
+            boolean urgent = rows == 1 && answer.candidates() > MOST_CANDIDATES_TO_HOLD;
+            if (lookup && row != null && (urgent || System.nanoTime() - heldSince > HOLD_NANOS)) {
                 output.flush();
                 exchange.push();
                 heldSince = System.nanoTime();
