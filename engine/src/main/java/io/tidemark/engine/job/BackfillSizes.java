@@ -11,7 +11,6 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     /** Bounds the pieces and the ranges of a segment, and so the reads of its merge. */
     static final int MAX_FAN = 512;
 
-    private static final int LARGEST_MULTIPLE_OF_TASK_ROWS = 2;
     private static final int SMALL_SEGMENT_SHARE_OF_TASK_ROWS = 4;
     private static final int SMALLEST_SHARE_OF_TASK_ROWS = 16;
     // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
@@ -29,7 +28,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft) {
         long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, 2L * Math.max(AMPLE_FAN, slots));
-        long tapered = Math.max(rowsLeft / (2L * slots), segmentRows / mostPieces);
+        long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
         long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
@@ -54,7 +53,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     }
 
     private long largestRows() {
-        return LARGEST_MULTIPLE_OF_TASK_ROWS * taskRows;
+        return taskRows + taskRows / 2;
     }
 
     private long smallestRows() {
