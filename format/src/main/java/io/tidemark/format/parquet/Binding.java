@@ -17,6 +17,11 @@ public record Binding(
     public static final Binding BY_FIELD_ID = new Binding(true, Map.of());
     public static final Binding BY_NAME = new Binding(false, Map.of());
 
+    public Binding {
+        // A decoded empty map is an object of its own, and every file has a binding.
+        constants = constants.isEmpty() ? Map.of() : constants;
+    }
+
     public Binding(boolean byFieldId, Map<Integer, String> constants) {
         this(byFieldId, constants, null);
     }

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
@@ -30,7 +31,6 @@ import java.util.stream.Stream;
  */
 public final class TableLog {
     private static final StoredForm<Batch> BATCH = new StoredForm<>(new Envelope("TMLG", 1), Batch.class);
-    private static final StoredForm<Head> CHECKPOINT = new StoredForm<>(new Envelope("TMCP", 1), Head.class);
     private static final StoredForm<Boundary> BOUNDARY = new StoredForm<>(new Envelope("TMBD", 1), Boundary.class);
     private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
     private static final int NUMBER_DIGITS = 16;
@@ -63,7 +63,7 @@ public final class TableLog {
     }
 
     public void writeCheckpoint(Head head) {
-        store.putIfAbsent(checkpoint(head.slot()), CHECKPOINT.encode(head));
+        store.putIfAbsent(checkpoint(head.slot()), CheckpointForm.DEFAULT.encode(head));
     }
 
     /** The slot of the newest checkpoint, or 0. */
@@ -132,8 +132,8 @@ public final class TableLog {
         return new Head(head.slot() + 1, batch.token(), state);
     }
 
-    Head readCheckpoint(long slot) {
-        Head head = CHECKPOINT.decode(store.get(checkpoint(slot)), checkpoint(slot));
+    Head readCheckpoint(long slot, Scheduler scheduler) {
+        Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), scheduler);
         if (head.slot() != slot) {
             throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
         }

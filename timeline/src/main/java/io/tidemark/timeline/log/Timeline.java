@@ -202,7 +202,7 @@ public final class Timeline {
         long slot = log.latestCheckpointSlot();
         while (slot > reached.slot()) {
             try {
-                return Optional.of(log.readCheckpoint(slot));
+                return Optional.of(log.readCheckpoint(slot, scheduler));
             } catch (MissingObjectException trimmed) {
                 long newer = log.latestCheckpointSlot();
                 if (newer == slot) {

@@ -13,6 +13,11 @@ import java.util.Map;
  */
 public record Snapshot(
         long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
+    public Snapshot {
+        // A decoded empty map is an object of its own, and a day has half a million snapshots.
+        summary = summary.isEmpty() ? Map.of() : summary;
+    }
+
     public boolean compaction() {
         return lastWrite != instant;
     }
