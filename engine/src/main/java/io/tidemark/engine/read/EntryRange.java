@@ -38,4 +38,15 @@ record EntryRange(Cut from, @Nullable Cut to) {
         ranges.add(new EntryRange(from, null));
         return ranges;
     }
+
+    /** The run with only the shards that may have entries in this range. */
+    Run narrow(Run run) {
+        return new Run(
+                run.fileIds(),
+                run.fileRows(),
+                run.shards().stream()
+                        .filter(shard -> from.compareTo(shard.last()) <= 0
+                                && (to == null || shard.first().compareTo(to) < 0))
+                        .toList());
+    }
 }

@@ -4,13 +4,9 @@ package io.tidemark.engine.read;
  * For each file, how many (key, position) pairs it has and a 64-bit sum over them that does not depend on their order.
  * An index and the data can so be compared at any size, each read in its own order.
  */
-final class Fingerprints {
-    private final long[] counts;
-    private final long[] sums;
-
-    Fingerprints(int files) {
-        this.counts = new long[files];
-        this.sums = new long[files];
+record Fingerprints(long[] counts, long[] sums) {
+    static Fingerprints ofFiles(int files) {
+        return new Fingerprints(new long[files], new long[files]);
     }
 
     void add(int file, long keyHash, int position) {

@@ -151,7 +151,8 @@ public final class TableReader {
             return recovering(
                     state,
                     at == null ? state.instant() : at,
-                    view -> new Verifier(view, ready(view.state().index(indexId))).verify());
+                    view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
+                            .verify());
         });
     }
 

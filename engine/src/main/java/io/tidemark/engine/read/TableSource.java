@@ -2,6 +2,7 @@ package io.tidemark.engine.read;
 
 import io.tidemark.timeline.state.TableState;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from the server that follows its table. */
 public interface TableSource {
@@ -15,6 +16,11 @@ public interface TableSource {
 
     /** Asks for the run to be discarded, so that its files are indexed again. */
     void reportDamagedRun(long indexId, long runId);
+
+    /** The workers for one verification, or null if the reader is to do it alone. */
+    default @Nullable Surveyors surveyors(TableState state) {
+        return null;
+    }
 
     /** Does long work on a fresh state, and keeps cleanup away from what that state names, where it can. */
     default <T> T whilePinned(Function<TableState, T> work) {

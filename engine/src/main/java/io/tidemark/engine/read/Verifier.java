@@ -2,14 +2,14 @@ package io.tidemark.engine.read;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.live.Liveness;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.Run;
-import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,13 @@ final class Verifier {
 
     private static final int MAX_FILES_NAMED = 20;
 
+    private static final int MOST_RANGES_PER_SURVEY = 8;
+    /** The server holds a result for each, which grows with the table's files. */
+    private static final int MOST_SURVEYS_AT_ONCE = 128;
+
     private final TableView view;
     private final Index index;
+    private final @Nullable Surveyors workers;
     private final List<DataFile> files;
     private final Fingerprints inData;
     private final Fingerprints inIndex;
@@ -35,12 +40,14 @@ final class Verifier {
     private final RoaringBitmap[] dead;
     private final AtomicLong liveRows = new AtomicLong();
 
-    Verifier(TableView view, Index index) {
+    /** With no workers, this server reads everything. */
+    Verifier(TableView view, Index index, @Nullable Surveyors workers) {
         this.view = view;
         this.index = index;
+        this.workers = workers;
         this.files = view.filesFrom(0).toList();
-        this.inData = new Fingerprints(files.size());
-        this.inIndex = new Fingerprints(files.size());
+        this.inData = Fingerprints.ofFiles(files.size());
+        this.inIndex = Fingerprints.ofFiles(files.size());
         this.duplicates = view.state().schema().isKey(index.spec().columns())
                 ? new DuplicateKeys(view.readers(), index.spec().columns())
                 : null;
@@ -48,41 +55,100 @@ final class Verifier {
     }
 
     Verification verify() {
-        Scheduler scheduler = view.readers().scheduler();
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
-        Liveness liveness =
-                view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
-        scheduler.map(
-                files.stream().gather(Gatherers.windowFixed(FILES_PER_GROUP)).toList(),
-                PARALLELISM,
-                group -> readData(
-                        group, Arrays.binarySearch(ids, group.getFirst().id()), liveness));
+        int atOnce = workers == null ? PARALLELISM : Math.clamp(workers.slots(), PARALLELISM, MOST_SURVEYS_AT_ONCE);
+        readData(ids, atOnce);
+        readIndex(ids, atOnce);
+        return compare();
+    }
+
+    private void readData(long[] ids, int atOnce) {
+        List<TailCommit> tail = List.copyOf(view.state().tail().between(0, view.instant()));
+        Liveness own = view.liveness()
+                .forRows(
+                        workers == null
+                                ? files.stream().mapToLong(DataFile::rows).sum()
+                                : 0);
+        List<List<DataFile>> groups =
+                files.stream().gather(Gatherers.windowFixed(FILES_PER_GROUP)).toList();
+        view.readers().scheduler().map(groups, atOnce, group -> {
+            FileSurvey survey = new FileSurvey(
+                    index.spec().columns(), view.state().schema().keyColumns(), group, tail, view.instant());
+            FileSurvey.Found found = workers == null ? survey.take(view.readers(), own) : workers.take(survey);
+            int firstFile = Arrays.binarySearch(ids, group.getFirst().id());
+            inData.addAll(found.fingerprints(), firstFile);
+            for (int i = 0; i < group.size(); i++) {
+                liveRows.addAndGet(group.get(i).rows() - found.dead().get(i).length);
+                if (duplicates != null) {
+                    dead[firstFile + i] = RoaringBitmap.bitmapOf(found.dead().get(i));
+                }
+            }
+            return group;
+        });
+    }
+
+    private void readIndex(long[] ids, int atOnce) {
         List<Run> runs = index.coverage().runs().values().stream()
                 .map(stored -> numberedBy(ids, stored.run()))
                 .filter(run -> run.coveredRows().findAny().isPresent())
                 .toList();
-        scheduler.map(EntryRange.divide(runs), PARALLELISM, range -> readIndex(runs, range));
-        return compare();
+        List<EntryRange> ranges = EntryRange.divide(runs);
+        int perSurvey = workers == null ? 1 : Math.clamp(ranges.size() / (2L * atOnce), 1, MOST_RANGES_PER_SURVEY);
+        List<EntrySurvey> left = ranges.stream()
+                .gather(Gatherers.windowFixed(perSurvey))
+                .map(some -> EntrySurvey.of(index.spec().layout(), runs, some, files.size(), duplicates != null))
+                .toList();
+        Scheduler scheduler = view.readers().scheduler();
+        if (workers != null) {
+            left =
+                    scheduler
+                            .map(left, atOnce, survey -> Optional.of(survey).filter(_ -> !tally(workers.take(survey))))
+                            .stream()
+                            .flatMap(Optional::stream)
+                            .toList();
+        }
+        scheduler.map(left, PARALLELISM, this::takeHere);
     }
 
-    private List<DataFile> readData(List<DataFile> group, int firstFile, Liveness liveness) {
-        Fingerprints found = new Fingerprints(group.size());
-        List<DeletionVector> vectors = liveness.vectors(group);
-        for (int i = 0; i < group.size(); i++) {
-            int file = i;
-            RoaringBitmap deadRows = vectors.get(i).deadAt(view.instant());
-            liveRows.addAndGet(group.get(i).rows() - deadRows.getLongCardinality());
-            if (duplicates != null) {
-                dead[firstFile + i] = deadRows;
-            }
-            view.readers()
-                    .forEachKey(
-                            group.get(i),
-                            index.spec().columns(),
-                            (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
+    /** Returns false if hashes repeat so often that only this server, which knows the dead rows, can sift them. */
+    private boolean tally(EntrySurvey.Found found) {
+        if (found.sharingAHash() == null) {
+            return false;
         }
-        inData.addAll(found, firstFile);
-        return group;
+        inIndex.addAll(found.fingerprints(), 0);
+        countDuplicates(found.sharingAHash());
+        return true;
+    }
+
+    private EntrySurvey takeHere(EntrySurvey survey) {
+        Fingerprints found = Fingerprints.ofFiles(files.size());
+        for (EntryRange range : survey.ranges()) {
+            countDuplicates(survey.read(view.readers(), range, found, address -> survey.unique() && live(address)));
+        }
+        inIndex.addAll(found, 0);
+        return survey;
+    }
+
+    private void countDuplicates(List<long[]> sharingAHash) {
+        if (duplicates != null) {
+            duplicates.check(
+                    view.state(),
+                    sharingAHash.stream()
+                            .map(group -> Arrays.stream(group)
+                                    .filter(this::live)
+                                    .mapToObj(this::withFileId)
+                                    .toList())
+                            .filter(group -> group.size() > 1)
+                            .toList());
+        }
+    }
+
+    private boolean live(long placed) {
+        return !dead[(int) Address.fileId(placed)].contains(Address.position(placed));
+    }
+
+    private long withFileId(long placed) {
+        return Address.of(files.get((int) Address.fileId(placed)).id(), Address.position(placed));
     }
 
     /** The run with each file's id replaced by its place in {@code ids}, and other files dropped. */
@@ -91,26 +157,6 @@ final class Verifier {
                 .map(id -> Math.max(Run.DROPPED, Arrays.binarySearch(ids, id)))
                 .toArray();
         return new Run(places, run.fileRows(), run.shards());
-    }
-
-    private EntryRange readIndex(List<Run> runs, EntryRange range) {
-        Fingerprints found = new Fingerprints(files.size());
-        DuplicateKeys.Entries live = new DuplicateKeys.Entries();
-        for (Run run : runs) {
-            view.readers()
-                    .runs()
-                    .scan(index.spec().layout(), run, range.from(), range.to(), (hash, place, position) -> {
-                        found.add((int) place, hash, position);
-                        if (duplicates != null && !dead[(int) place].contains(position)) {
-                            live.add(hash, Address.of(files.get((int) place).id(), position));
-                        }
-                    });
-        }
-        inIndex.addAll(found, 0);
-        if (duplicates != null) {
-            duplicates.check(view.state(), live.sharingAHash(_ -> true));
-        }
-        return range;
     }
 
     private Verification compare() {

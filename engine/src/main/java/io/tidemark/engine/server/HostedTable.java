@@ -11,6 +11,7 @@ import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.job.ReadPins;
+import io.tidemark.engine.read.Surveyors;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.read.TableSource;
 import io.tidemark.engine.rpc.Message;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
 final class HostedTable implements TableSource {
@@ -112,6 +114,11 @@ final class HostedTable implements TableSource {
     @Override
     public void reportDamagedRun(long indexId, long runId) {
         execute(new DiscardRun(indexId, runId));
+    }
+
+    @Override
+    public @Nullable Surveyors surveyors(TableState state) {
+        return BoardSurveyors.worthwhile(host, state) ? new BoardSurveyors(host) : null;
     }
 
     @Override

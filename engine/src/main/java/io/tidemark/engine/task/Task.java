@@ -13,6 +13,7 @@ import io.tidemark.engine.NodeContext;
     @JsonSubTypes.Type(FindSuspects.class),
     @JsonSubTypes.Type(SettleFiles.class),
     @JsonSubTypes.Type(CompactFiles.class),
+    @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(DeleteObjects.class)
 })
 public interface Task<R> {

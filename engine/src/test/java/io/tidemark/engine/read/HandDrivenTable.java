@@ -4,6 +4,9 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.TakeSurvey;
+import io.tidemark.engine.task.Task;
 import io.tidemark.engine.upkeep.Compactor;
 import io.tidemark.engine.upkeep.Settler;
 import io.tidemark.format.key.KeyBatchBuilder;
@@ -41,6 +44,7 @@ import io.tidemark.timeline.change.Settled;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Ledger;
@@ -79,6 +83,8 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
             List.of("id"));
     final TableReader reader = new TableReader(context, this);
 
+    boolean hasWorkers;
+
     private final TreeMap<Long, Map<Object, List<Object>>> model = new TreeMap<>(Map.of(0L, Map.of()));
     private final Set<String> written = new HashSet<>();
     private volatile TableState state = TableState.UNBORN;
@@ -100,6 +106,25 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     @Override
     public void reportDamagedRun(long indexId, long runId) {
         apply(new RunDiscarded(indexId, runId));
+    }
+
+    /** Sends each survey and its result through their encoding, as a board would. */
+    @Override
+    public Surveyors surveyors(TableState now) {
+        return !hasWorkers
+                ? null
+                : new Surveyors() {
+                    @Override
+                    public int slots() {
+                        return 1;
+                    }
+
+                    @Override
+                    public <R> R take(Survey<R> survey) {
+                        Task<?> task = Smile.read(Smile.write(new TakeSurvey<>(survey)), Task.class);
+                        return Result.of(() -> task.run(context)).get(survey.resultType());
+                    }
+                };
     }
 
     @Override

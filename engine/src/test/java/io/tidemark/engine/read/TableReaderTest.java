@@ -239,7 +239,22 @@ class TableReaderTest {
     }
 
     @Test
-    void verifyFindsWrongEntriesAndDuplicateKeys() {
+    void workersLeaveAKeyWithVeryManyDeadVersionsToTheServer() {
+        table.hasWorkers = true;
+        List<Object[]> imported = List.of(row("a", "A"), row("a", "A"));
+        table.firstImport(imported, imported);
+        table.upsert(Stream.generate(() -> row("hot", "B")).limit(DuplicateKeys.MAX_COUNTED + 10).toArray(Object[][]::new));
+
+        Verification byId = reader.verify("by_id", null);
+        assertThat(byId.exact()).isTrue();
+        assertThat(byId.rows()).isEqualTo(3);
+        assertThat(byId.duplicateKeys()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verifyFindsWrongEntriesAndDuplicateKeys(boolean onWorkers) {
+        table.hasWorkers = onWorkers;
         table.firstImport(
                 List.of(row("a", "A"), row("a", "A"), row("b", "B"), row("b", "B")),
                 List.of(row("a", "A"), row("a", "A"), row("b", "B"), row("b", "wrong")));
