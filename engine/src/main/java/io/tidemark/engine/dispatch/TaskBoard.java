@@ -81,7 +81,7 @@ public final class TaskBoard {
                     .filter(id -> !poll.running().contains(id))
                     .toList()
                     .forEach(id -> giveUp(seat, id));
-            dispatch();
+            fill(seat);
         }
         scheduler.awaitDone(reply, POLL_WAIT);
         synchronized (this) {
@@ -117,7 +117,7 @@ public final class TaskBoard {
                 governor.buildTaskEnded(length, scheduler.nanoTime(), slots);
             }
             release(seat, report.task());
-            dispatch();
+            fill(seat);
         }
         ticket.result.complete(report.result());
     }
@@ -194,27 +194,32 @@ public final class TaskBoard {
         }
     }
 
+    /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
     private void dispatch() {
-        long now = scheduler.nanoTime();
         for (Seat seat : seats.values()) {
             if (queues.values().stream().allMatch(Deque::isEmpty)) {
                 return;
             }
-            CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
-            if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
-                continue;
-            }
-            Map<Long, Ticket> given = new LinkedHashMap<>();
-            for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
-                ticket.running++;
-                ticket.lastStartNanos = now;
-                running[ticket.group.lane.ordinal()]++;
-                seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
-                given.put(nextLeaseId++, ticket);
-            }
-            if (!given.isEmpty()) {
-                poll.complete(given);
-            }
+            fill(seat);
+        }
+    }
+
+    private void fill(Seat seat) {
+        long now = scheduler.nanoTime();
+        CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
+        if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
+            return;
+        }
+        Map<Long, Ticket> given = new LinkedHashMap<>();
+        for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
+            ticket.running++;
+            ticket.lastStartNanos = now;
+            running[ticket.group.lane.ordinal()]++;
+            seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
+            given.put(nextLeaseId++, ticket);
+        }
+        if (!given.isEmpty()) {
+            poll.complete(given);
         }
     }
 
