@@ -243,7 +243,9 @@ class TableReaderTest {
         table.hasWorkers = true;
         List<Object[]> imported = List.of(row("a", "A"), row("a", "A"));
         table.firstImport(imported, imported);
-        table.upsert(Stream.generate(() -> row("hot", "B")).limit(DuplicateKeys.MAX_COUNTED + 10).toArray(Object[][]::new));
+        table.upsert(Stream.generate(() -> row("hot", "B"))
+                .limit(DuplicateKeys.MAX_COUNTED + 10)
+                .toArray(Object[][]::new));
 
         Verification byId = reader.verify("by_id", null);
         assertThat(byId.exact()).isTrue();
