@@ -98,11 +98,12 @@ class CommandsTest {
         shell.fails(ExitCode.INVALID, "import other parcels.csv", "--allow");
 
         shell.save("lake/may 1/notes.txt", "not Parquet at all");
-        shell.fails(ExitCode.INVALID, "import mixed 'lake/may 1'", "notes.txt", "still empty");
+        shell.fails(ExitCode.INVALID, "import mixed 'lake/may 1'", "notes.txt", "not Parquet");
+        shell.fails(ExitCode.INVALID, "import part 'lake/may 1' --upsert", "notes.txt", "still empty");
 
         shell.fails(ExitCode.INVALID, "table drop imported", "--yes");
         shell.ok("table drop imported --yes");
-        assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other");
+        assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other", "mixed");
         assertThat(folder.resolve("lake/may 1/deep/a.parquet")).exists();
     }
 
@@ -228,6 +229,7 @@ class CommandsTest {
         try {
             local.ok("table create alone --from parcels.csv" + dir);
             local.ok("write alone parcels.csv" + dir);
+            assertThat(local.ok("cluster status" + dir).out()).contains("server-1", "running");
             local.ok("index create alone postcode --detach" + dir);
             await().atMost(Duration.ofMinutes(2))
                     .until(() -> local.ok("index list alone" + dir).out().contains("ready"));
@@ -302,6 +304,45 @@ class CommandsTest {
                 alone.ok("index status t postcode --wait");
             }
         }
+    }
+
+    @Test
+    void aFoldersColumnsHoldEveryFileOfIt() throws IOException {
+        saveAsParquet("lake/grown/a.parquet", "n:int s:struct<a:int>", "{\"n\":1,\"s\":{\"a\":1}}");
+        saveAsParquet(
+                "lake/grown/b.parquet",
+                "n:long s:struct<a:int,b:int> x:string",
+                "{\"n\":5000000000,\"s\":{\"b\":2},\"x\":\"y\"}");
+        shell.save("lake/grown/old_$folder$", "");
+        shell.ok("import grown lake/grown");
+        assertThat(shell.ok("scan grown --format jsonl").lines())
+                .containsExactly(
+                        "{\"n\":1,\"s\":{\"a\":1,\"b\":null},\"x\":null}",
+                        "{\"n\":5000000000,\"s\":{\"a\":null,\"b\":2},\"x\":\"y\"}");
+    }
+
+    @Test
+    void aLaterPartitionKeepsTheValuesInItsPath() throws IOException {
+        saveAsParquet("lake/env=prod/day=1/depot=LHR/a.parquet", "id:long", "{\"id\":1}");
+        shell.ok("import days lake/env=prod --key id");
+        saveAsParquet(
+                "lake/env=prod/day=2/depot=__HIVE_DEFAULT_PARTITION__/a.parquet", "id:long", "{\"id\":1}{\"id\":2}");
+        JsonNode first = shell.ok("import days lake/env=prod/day=2 --request-id two --json")
+                .json();
+        assertThat(shell.ok("import days lake/env=prod/day=2 --request-id two --json")
+                        .json())
+                .isEqualTo(first);
+        shell.ok("index create days day");
+        assertThat(shell.rows("lookup days day 1 2")).containsExactly("1,2,", "2,2,");
+        assertThat(shell.ok("export days days-out").out()).contains("2 rows");
+    }
+
+    private static void saveAsParquet(String file, String columns, String jsonLines) throws IOException {
+        Files.createDirectories(folder.resolve(file).getParent());
+        shell.ok("table create scratch " + columns);
+        shell.ok("write scratch - --format jsonl", jsonLines);
+        shell.ok("scan scratch -o " + file);
+        shell.ok("table drop scratch --yes");
     }
 
     private static Node startAlone(String role) {

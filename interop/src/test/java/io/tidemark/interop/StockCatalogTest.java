@@ -3,26 +3,16 @@ package io.tidemark.interop;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Method;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.CatalogTests;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -34,12 +24,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Iceberg's own tests of a catalog. They put their tables in namespaces of their own, so a proxy renames those to
- * {@code default}. Each test runs; one that {@code refused-catalog-tests.properties} lists must fail with the message
+ * Iceberg's own tests of a catalog. Each test runs; one that {@code refused-catalog-tests.properties} lists must fail with the message
  * given there, and then counts as skipped.
  */
 class StockCatalogTest extends CatalogTests<RESTCatalog> {
-    private static final Pattern TABLE_ROUTE = Pattern.compile("/namespaces/(newdb|ns|a)(?=/tables|/register)");
+
     private static final java.util.Properties REFUSED = new java.util.Properties();
 
     @TempDir
@@ -63,8 +52,6 @@ class StockCatalogTest extends CatalogTests<RESTCatalog> {
     };
 
     static TestCluster cluster;
-    static HttpServer proxy;
-    static HttpClient http;
 
     private final List<RESTCatalog> opened = new ArrayList<>();
 
@@ -74,25 +61,23 @@ class StockCatalogTest extends CatalogTests<RESTCatalog> {
             REFUSED.load(listed);
         }
         cluster = new TestCluster(folder, "cluster", UnaryOperator.identity());
-        http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        proxy = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", StockCatalogTest::forward);
-        proxy.start();
     }
 
     @AfterAll
     static void stop() {
-        proxy.stop(0);
-        http.close();
+
         cluster.close();
     }
 
     @AfterEach
     void dropTables() throws IOException {
+        cluster.client.tableNames().forEach(name -> cluster.client.table(name).drop());
+        catalog().listNamespaces().stream()
+                .filter(namespace -> !namespace.equals(Namespace.of("default")))
+                .forEach(catalog()::dropNamespace);
         for (RESTCatalog catalog : opened) {
             catalog.close();
         }
-        cluster.client.tableNames().forEach(name -> cluster.client.table(name).drop());
     }
 
     @Override
@@ -111,9 +96,13 @@ class StockCatalogTest extends CatalogTests<RESTCatalog> {
 
     @Override
     protected RESTCatalog initCatalog(String name, Map<String, String> options) {
-        opened.add(StockClients.connect(
-                name, "http://127.0.0.1:" + proxy.getAddress().getPort() + "/iceberg", options));
+        opened.add(StockClients.connect(name, cluster.url(0) + "/iceberg", options));
         return opened.getLast();
+    }
+
+    @Override
+    protected boolean requiresNamespaceCreate() {
+        return true;
     }
 
     @Override
@@ -133,29 +122,6 @@ class StockCatalogTest extends CatalogTests<RESTCatalog> {
         }
         if (reason != null) {
             fail(name + " passes, but is listed as refused");
-        }
-    }
-
-    private static void forward(HttpExchange exchange) throws IOException {
-        Matcher route = TABLE_ROUTE.matcher(exchange.getRequestURI().toString());
-        String namespace = route.find() ? route.group(1) : "default";
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(cluster.url(0) + route.replaceFirst("/namespaces/default")))
-                .method(
-                        exchange.getRequestMethod(),
-                        HttpRequest.BodyPublishers.ofByteArray(
-                                exchange.getRequestBody().readAllBytes()))
-                .header("X-Client-Version", exchange.getRequestHeaders().getFirst("X-Client-Version"))
-                .build();
-        HttpResponse<String> response =
-                http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-        byte[] body = response.body()
-                .replace("[\"default\"]", "[\"" + namespace + "\"]")
-                .replace(": default.", ": " + namespace + ".")
-                .getBytes(StandardCharsets.UTF_8);
-        try (exchange) {
-            exchange.sendResponseHeaders(response.statusCode(), body.length == 0 ? -1 : body.length);
-            exchange.getResponseBody().write(body);
         }
     }
 }

@@ -276,6 +276,16 @@ class TablesTest {
         assertThat(table.with("Tidemark-Seen", "7").delete("").invalid()).contains("id and instant");
     }
 
+    @Test
+    void pagesOfAReadByTimeStayOnOneInstant() {
+        Api table = keyed("timed");
+        table.write("id\na\nb\n");
+        String read = "/rows?limit=1&at_time=" + Instant.now().plusSeconds(3600);
+        String next = table.get(read).ok().get("next").asText();
+        table.erase("id\nb\n");
+        assertThat(table.get(read + "&after=" + next).column("id")).containsExactly("b");
+    }
+
     private static Api seeing(Api table) {
         JsonNode now = table.get("").ok();
         return table.with("Tidemark-Seen", now.get("id").asText() + ":" + now.get("instant"));

@@ -69,6 +69,8 @@ public final class ImportPolicy {
         List<String> files = listed.stream()
                 .filter(file ->
                         file.indexOf("/.", folder.length() - 1) < 0 && file.indexOf("/_", folder.length() - 1) < 0)
+                // Hadoop and EMR mark folders on S3 with these.
+                .filter(file -> !file.endsWith("_$folder$"))
                 .map(this::check)
                 .distinct()
                 .toList();

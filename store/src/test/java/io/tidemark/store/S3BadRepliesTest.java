@@ -28,6 +28,7 @@ class S3BadRepliesTest {
 
     private final Deque<Reply> script = new ConcurrentLinkedDeque<>();
     private volatile Headers lastRequest;
+    private volatile int headStatus = 200;
     private HttpServer server;
     private ObjectStore store;
 
@@ -57,7 +58,7 @@ class S3BadRepliesTest {
         headers.set("ETag", "\"tag\"");
         if (exchange.getRequestMethod().equals("HEAD")) {
             headers.set("Content-Length", "4");
-            exchange.sendResponseHeaders(200, -1);
+            exchange.sendResponseHeaders(headStatus, -1);
         } else {
             Reply reply = script.size() > 1 ? script.poll() : script.peek();
             if (reply.range() != null) {
@@ -110,5 +111,31 @@ class S3BadRepliesTest {
         assertThat(lastRequest.getFirst("x-amz-checksum-crc32c")).isEqualTo("4waSgw==");
         assertThat(lastRequest.getFirst("Authorization")).contains("x-amz-checksum-crc32c");
         assertThat(lastRequest.getFirst("Content-Length")).isEqualTo("9");
+    }
+
+    @Test
+    void whatNoRetryMendsIsNotUnavailable() {
+        String archived = "<Error><Code>InvalidObjectState</Code></Error>";
+        script.add(new Reply(403, null, archived.length(), archived));
+        assertFails(ErrorCode.DAMAGED, "archived", () -> store.read(MIDDLE));
+        headStatus = 403;
+        assertFails(ErrorCode.INVALID, "s3:GetObject", () -> store.stat("s3://lake/file"));
+        assertFails(ErrorCode.UNAVAILABLE, "403", () -> store.stat("key"));
+    }
+
+    @Test
+    void anErrorInsideASuccessFailsAnUpload() {
+        String begun = "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+        String failed = "<Error><Code>InvalidPart</Code></Error>";
+        script.addAll(List.of(
+                new Reply(200, null, begun.length(), begun),
+                EMPTY,
+                EMPTY,
+                new Reply(200, null, failed.length(), failed)));
+        try (Upload upload = store.upload("key")) {
+            byte[] twoParts = new byte[17 << 20];
+            upload.write(twoParts, 0, twoParts.length);
+            assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", upload::finish);
+        }
     }
 }

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "cluster",
         description = "Start and stop a cluster of processes on this machine.",
-        subcommands = {UpCommand.class, DownCommand.class})
+        subcommands = {UpCommand.class, StatusCommand.class, DownCommand.class})
 public final class ClusterCommand {
     static final String DEFAULT_DIR = "${env:TIDEMARK_DIR:-.tidemark}";
     static final String DIR_HELP = "The cluster's folder. Default: $TIDEMARK_DIR, or else ./.tidemark.";

@@ -16,6 +16,10 @@ abstract class CommittingCommand extends TableBoundCommand {
             description = "Running the command again with the same id changes nothing. Default: a new id.")
     private @Nullable String requestId;
 
+    final boolean hasRequestId() {
+        return requestId != null;
+    }
+
     /** Returns the commit's instant. */
     final long commit(Function<String, CommitOutcome> commit) {
         CommitOutcome outcome =

@@ -58,7 +58,7 @@ public final class ImportCommand extends CommittingCommand {
         long instant;
         if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
             instant = importWhole(client, table, "iceberg");
-        } else if (uris.stream().anyMatch(PARTITION_FOLDER.asPredicate())) {
+        } else if (create && needsAllFooters(uris)) {
             instant = importWhole(client, table, "parquet");
         } else {
             instant = importFiles(client, table, uris, create);
@@ -73,6 +73,12 @@ public final class ImportCommand extends CommittingCommand {
                 (create ? "Created " + table.name() + " and imported" : "Imported into " + table.name())
                         + " at instant " + instant + ". It has " + Words.count(info.storedRows(), "stored row") + " in "
                         + Words.count(info.files(), "file") + ".");
+    }
+
+    /** Whether the first file may not show all the columns. Several places or an upsert have to do with that one. */
+    private boolean needsAllFooters(List<String> uris) {
+        boolean plain = places.size() == 1 && !upsert && !hasRequestId();
+        return (plain && uris.size() > 1) || uris.stream().anyMatch(PARTITION_FOLDER.asPredicate());
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */

@@ -39,7 +39,7 @@ final class Cleanup {
         TableState state = term.state();
         long now = term.scheduler().nowMillis();
         long oldEnough =
-                state.instantAt(now - retention.instantSeconds() * 1000).orElse(0);
+                state.lastStampedBy(now - retention.instantSeconds() * 1000).orElse(0);
         // A horizon is always an event, so that a read by time finds one.
         Long event = state.history().floorKey(Math.min(oldEnough, furthestHorizon));
         long horizon = event == null ? state.horizon() : event;

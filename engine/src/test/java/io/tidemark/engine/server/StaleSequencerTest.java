@@ -31,6 +31,7 @@ import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,14 @@ class StaleSequencerTest {
                 .until(() -> follower.fresh().state().schema().columns().size() == 2);
         long commit = server.execute(table, new Commit("r", List.of(), List.of(FILE), false));
         assertThat(commit).isGreaterThan(scheduler.await(column));
+    }
+
+    @Test
+    void aColumnThatIsAddedTwiceAtOnceIsNotRefused() {
+        AddColumn add = new AddColumn(new ColumnDefinition("tag", "string", false));
+        List<Long> instants = scheduler.map(Collections.nCopies(16, add), 16, each -> server.execute(table, each));
+        assertThat(instants).hasSize(16);
+        assertThat(server.table("t").schema().columns()).hasSize(2);
     }
 
     private NodeContext context() {

@@ -42,25 +42,21 @@ public final class ParquetFiles {
 
     /** Takes a file in place, by its footer alone and by column name. Throws {@code invalid} if it does not fit. */
     public ParquetSource inspect(String location, Schema schema) {
+        return inspect(location, schema, Binding.BY_NAME);
+    }
+
+    /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
+    public ParquetSource inspect(String location, Schema schema, Binding binding) {
         return asInput(location, () -> {
-            Inspected file = inspectForeign(location, Binding.BY_NAME);
+            Inspected file = inspectForeign(location, binding);
             List<String> extra = checkFit(file, schema).unusedFields();
-            if (!extra.isEmpty()) {
+            if (!extra.isEmpty() && !binding.byFieldId()) {
                 throw new DamagedObjectException(
                         location,
                         "it has the unknown column '" + String.join("', '", extra) + "'. Expected "
                                 + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))
                                 + ". Write the file without it, or add a new column to the table first.");
             }
-            return withQuirk(file, schema);
-        });
-    }
-
-    /** As {@link #inspect(String, Schema)}, for files of another table: fields that match no column are ignored. */
-    public ParquetSource inspect(String location, Schema schema, Binding binding) {
-        return asInput(location, () -> {
-            Inspected file = inspectForeign(location, binding);
-            checkFit(file, schema);
             return withQuirk(file, schema);
         });
     }

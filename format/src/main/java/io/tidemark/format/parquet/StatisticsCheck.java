@@ -65,7 +65,10 @@ final class StatisticsCheck {
             }
             return null;
         } catch (RuntimeException e) {
-            return "has a value that does not fit " + Types.name(type) + ": " + e.getMessage();
+            return "has a value that does not fit " + Types.name(type) + ": " + e.getMessage()
+                    + (leaf.meaning().kind() == Meaning.Kind.NANOS
+                            ? ". To keep nanoseconds, create the table first, with this column as long"
+                            : "");
         }
     }
 

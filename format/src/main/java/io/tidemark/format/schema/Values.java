@@ -118,7 +118,8 @@ public final class Values {
         return text.getBytes(StandardCharsets.UTF_8);
     }
 
-    static String abbreviate(String text) {
+    /** A text cut to what an error message shows of it. */
+    public static String abbreviate(String text) {
         return text.length() <= SHOWN_CHARACTERS ? text : text.substring(0, SHOWN_CHARACTERS) + "...";
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.format.text;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Values;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ final class ColumnNames {
             position = loose.get(loosen(name));
         }
         if (position == null || position == AMBIGUOUS) {
-            throw ErrorCode.INVALID.error("Unknown column '" + InputErrors.shorten(name) + "'. Expected "
+            throw ErrorCode.INVALID.error("Unknown column '" + Values.abbreviate(name) + "'. Expected "
                     + columns.stream().map(Column::name).collect(Collectors.joining(", ")));
         }
         if (seen.get(position)) {

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
@@ -87,8 +88,8 @@ final class CsvRows extends Lookahead<Object[]> {
             if (positions[i] != UNNAMED) {
                 row[positions[i]] = valueOf(columns.get(positions[i]), cell);
             } else if (cell != null && !cell.isBlank()) {
-                throw ErrorCode.INVALID.error("Field " + (i + 1) + " holds '" + InputErrors.shorten(cell)
-                        + "' but has no name in the header");
+                throw ErrorCode.INVALID.error(
+                        "Field " + (i + 1) + " holds '" + Values.abbreviate(cell) + "' but has no name in the header");
             }
         }
         return row;

@@ -6,7 +6,6 @@ import io.tidemark.format.schema.Column;
 
 /** Says where in a user's file a problem lies. */
 final class InputErrors {
-    private static final int SHOWN_CHARACTERS = 80;
 
     private InputErrors() {}
 
@@ -16,9 +15,5 @@ final class InputErrors {
 
     static TidemarkException inColumn(Column column, TidemarkException problem) {
         return problem.code().error("Column '" + column.name() + "': " + problem.getMessage(), problem);
-    }
-
-    static String shorten(String text) {
-        return text.length() <= SHOWN_CHARACTERS ? text : text.substring(0, SHOWN_CHARACTERS) + "...";
     }
 }

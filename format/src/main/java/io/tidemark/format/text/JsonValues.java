@@ -143,7 +143,7 @@ public final class JsonValues {
         if (!type.nested()) {
             return parseFlat(type, text);
         }
-        String invalid = "Invalid " + Types.name(type) + " '" + InputErrors.shorten(text) + "'. Write it as JSON.";
+        String invalid = "Invalid " + Types.name(type) + " '" + Values.abbreviate(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
             json.nextToken();
             Object value = read(type, json);
@@ -172,8 +172,8 @@ public final class JsonValues {
         return switch (json.currentToken()) {
             case START_ARRAY -> "an array";
             case START_OBJECT -> "an object";
-            case VALUE_STRING -> "the text '" + InputErrors.shorten(json.getText()) + "'";
-            default -> InputErrors.shorten(json.getText()) + ", with no quotes";
+            case VALUE_STRING -> "the text '" + Values.abbreviate(json.getText()) + "'";
+            default -> Values.abbreviate(json.getText()) + ", with no quotes";
         };
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Writes rows to a stream, which it never closes. JSON and Parquet lack their ends until {@link #finish}. A failure of
+ * Writes rows to a stream, which it never closes. JSON and Parquet lack their ends until {@link #finishWith}. A failure of
  * the stream is an {@link UncheckedIOException}.
  */
 public interface RowOutput {
@@ -30,8 +30,4 @@ public interface RowOutput {
 
     /** Ends the output. Only JSON has a place for the fields that follow the rows, such as {@code stats}. */
     void finishWith(Map<String, ?> fields);
-
-    default void finish(Object stats) {
-        finishWith(Map.of("stats", stats));
-    }
 }

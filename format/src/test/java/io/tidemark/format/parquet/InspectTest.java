@@ -7,6 +7,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -77,7 +78,7 @@ class InspectTest {
         Object[] present = {Collections.singletonMap("x", null)};
 
         fixture.assertReads(
-                fixture.files.inspect(NAME, schema, Binding.BY_NAME),
+                fixture.files.inspect(NAME, Schemas.create(fixture.files.columnsOf(NAME), List.of())),
                 schema.columns(),
                 List.of(present, new Object[] {null}, present),
                 new Random(1));
@@ -151,6 +152,20 @@ class InspectTest {
                 assertThatThrownBy(() -> Fixture.keys(reader, column)).hasMessageContainingAll(NAME, problems.get(i));
             }
         }
+    }
+
+    @Test
+    void nanosecondsFitALong() throws IOException {
+        long nanos = 1_700_000_000_123_456_789L;
+        write("required int64 at (TIMESTAMP(NANOS,true));", row -> row.append("at", nanos));
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, Fixture.schema("at timestamptz")))
+                .hasMessageContaining("as long");
+        Schema schema = Fixture.schema("at long");
+        assertThat(fixture.files
+                        .open(fixture.files.inspect(NAME, schema))
+                        .rows(schema.columns())
+                        .next())
+                .containsExactly(nanos);
     }
 
     private void write(String fields, Consumer<Group> fill) throws IOException {

@@ -51,12 +51,13 @@ public final class IcebergView {
                         Arrays.stream(ids.split(",")).map(Integer::valueOf).toList()));
     }
 
-    /** The value of {@link #PATH_COLUMNS} for a table of these files. */
-    public static String pathColumnsOf(Stream<Binding> bindings) {
-        return bindings.map(binding -> binding.constants().keySet().stream()
-                        .sorted()
-                        .map(String::valueOf)
-                        .collect(Collectors.joining(",")))
+    /** The value of {@link #PATH_COLUMNS} once these files are added. */
+    public static String pathColumnsOf(String before, Stream<Binding> bindings) {
+        Stream<String> added = bindings.map(binding -> binding.constants().keySet().stream()
+                .sorted()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",")));
+        return Stream.concat(Arrays.stream(before.split(";")), added)
                 .filter(ids -> !ids.isEmpty())
                 .distinct()
                 .collect(Collectors.joining(";"));

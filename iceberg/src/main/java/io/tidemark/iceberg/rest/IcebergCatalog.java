@@ -16,6 +16,7 @@ import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.TableHeader;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -30,14 +31,23 @@ import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The Iceberg REST catalog protocol, for any HTTP server to mount. Every table is in the namespace {@code default}. */
+/** The Iceberg REST catalog protocol, for any HTTP server to mount. */
 public final class IcebergCatalog {
-    private static final String NAMESPACE = "default";
+
     private static final Pattern PATH =
             Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
                     + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
 
-    private record Call(String table, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body) {
+    private record Call(Identifier id, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body) {
+        String table() {
+            return id.table();
+        }
+
+        /** The table that the body of a request to create or register one names. */
+        Identifier named() {
+            return new Identifier(id.namespace(), Json.read("table", () -> JsonUtil.getString("name", json())));
+        }
+
         JsonNode json() {
             return Json.parse(new String(body, StandardCharsets.UTF_8));
         }
@@ -48,6 +58,7 @@ public final class IcebergCatalog {
     private final NodeContext context;
     private final TableCommitter committer;
     private final Importer importer;
+    private final NamespaceRoutes namespaces;
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
 
     public IcebergCatalog(NodeContext context, Server server, ImportPolicy policy) {
@@ -56,25 +67,28 @@ public final class IcebergCatalog {
         this.context = context;
         committer = new TableCommitter(context, server, policy);
         importer = new Importer(context, server, policy);
-        routes.put(Endpoint.V1_LIST_NAMESPACES, this::listNamespaces);
-        routes.put(Endpoint.V1_CREATE_NAMESPACE, this::createNamespace);
-        routes.put(Endpoint.V1_LOAD_NAMESPACE, _ -> Reply.of(namespace()));
+        namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
+        routes.put(Endpoint.V1_LIST_NAMESPACES, call -> namespaces.list(call.query.getOrDefault("parent", "")));
+        routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json()));
+        routes.put(Endpoint.V1_LOAD_NAMESPACE, call -> namespaces.load(call.id.namespace()));
+        routes.put(Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json()));
+        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace()));
         routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
-        routes.put(Endpoint.V1_LIST_TABLES, _ -> listTables());
+        routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace()));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);
         routes.put(Endpoint.V1_REGISTER_TABLE, this::registerTable);
-        routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table, call.client));
+        routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table(), call.client));
         routes.put(Endpoint.V1_TABLE_EXISTS, this::tableExists);
         routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(
                 Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
                 call -> Reply.of(new ScanPlanner(context, call.dialect)
-                        .plan(CatalogTable.open(server, call.table), call.json())));
+                        .plan(CatalogTable.open(server, call.table()), call.json())));
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(new ScanPlanner(context, call.dialect)
-                        .fetch(CatalogTable.open(server, call.table), call.json())));
+                        .fetch(CatalogTable.open(server, call.table()), call.json())));
     }
 
     /**
@@ -84,7 +98,12 @@ public final class IcebergCatalog {
     public Reply handle(
             String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body) {
         try {
-            Call call = new Call("", query, ClientKind.of(headers), ClientKind.dialectOf(headers), body);
+            Call call = new Call(
+                    new Identifier(Identifier.DEFAULT_NAMESPACE, ""),
+                    query,
+                    ClientKind.of(headers),
+                    ClientKind.dialectOf(headers),
+                    body);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""));
                 case "POST /imports" ->
@@ -104,11 +123,12 @@ public final class IcebergCatalog {
         }
         String namespace = parts.group("namespace");
         String table = parts.group("table");
-        if (namespace != null && !namespace.equals(NAMESPACE)) {
+        Identifier id =
+                namespace == null ? call.id : new Identifier(decode(namespace), table == null ? "" : decode(table));
+        if (!namespaces.exists(id.namespace())) {
             return table != null && method.equals("GET")
-                    ? Reply.error(ErrorCode.NOT_FOUND.error(
-                            "Table does not exist: " + decode(namespace) + "." + decode(table)))
-                    : noSuchNamespace(decode(namespace));
+                    ? Reply.error(noSuchTable(id))
+                    : NamespaceRoutes.missing(id.namespace());
         }
         String template = "/v1/{prefix}/namespaces" + (namespace == null ? "" : "/{namespace}")
                 + (table == null ? "" : "/tables/{table}") + Objects.requireNonNullElse(parts.group("rest"), "");
@@ -119,8 +139,7 @@ public final class IcebergCatalog {
         if (route == null) {
             return unsupported(method, path);
         }
-        return inIcebergTerms(
-                route, new Call(table == null ? "" : decode(table), call.query, client, call.dialect, call.body));
+        return inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body));
     }
 
     /** Clients know these two errors by their text. */
@@ -129,15 +148,8 @@ public final class IcebergCatalog {
             return route.apply(call);
         } catch (TidemarkException e) {
             throw switch (e.code()) {
-                case NOT_FOUND -> e.code().error("Table does not exist: " + NAMESPACE + "." + call.table, e);
-                case EXISTS ->
-                    call.json().has("name")
-                            ? e.code()
-                                    .error(
-                                            "Table already exists: " + NAMESPACE + "."
-                                                    + call.json().get("name").asText(),
-                                            e)
-                            : e;
+                case NOT_FOUND -> noSuchTable(call.id);
+                case EXISTS -> call.json().has("name") ? e.code().error("Table already exists: " + call.named(), e) : e;
                 default -> e;
             };
         }
@@ -157,39 +169,9 @@ public final class IcebergCatalog {
         return Reply.of(config);
     }
 
-    private Reply listNamespaces(Call call) {
-        String parent = call.query.getOrDefault("parent", "");
-        ObjectNode reply = Json.object();
-        ArrayNode namespaces = reply.putArray("namespaces");
-        if (parent.isEmpty()) {
-            namespaces.addArray().add(NAMESPACE);
-        }
-        return parent.isEmpty() || parent.equals(NAMESPACE) ? Reply.of(reply) : noSuchNamespace(parent);
-    }
-
-    private Reply createNamespace(Call call) {
-        JsonNode name = call.json().path("namespace");
-        throw name.equals(namespace().get("namespace"))
-                ? ErrorCode.EXISTS.error("Namespace already exists: " + NAMESPACE)
-                : ErrorCode.INVALID.error(
-                        "Cannot create the namespace " + name + ": all tables are in '" + NAMESPACE + "'");
-    }
-
-    private Reply listTables() {
-        ObjectNode reply = Json.object();
-        ArrayNode identifiers = reply.putArray("identifiers");
-        server.tableNames()
-                .forEach(name -> identifiers
-                        .addObject()
-                        .put("name", name)
-                        .putArray("namespace")
-                        .add(NAMESPACE));
-        return Reply.of(reply);
-    }
-
     private Reply createTable(Call call) {
         JsonNode request = call.json();
-        TableHeader header = committer.define(request);
+        TableHeader header = committer.define(call.named().table(), request);
         if (request.path("stage-create").asBoolean()) {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }
@@ -198,7 +180,7 @@ public final class IcebergCatalog {
     }
 
     private Reply registerTable(Call call) {
-        ImportRequest request = ImportRequest.ofRegistration(call.json());
+        ImportRequest request = ImportRequest.ofRegistration(call.named().table(), call.json());
         importer.run(request);
         return loadAfterChange(request.table(), call.client);
     }
@@ -210,17 +192,17 @@ public final class IcebergCatalog {
     }
 
     private Reply tableExists(Call call) {
-        CatalogTable.open(server, call.table);
+        CatalogTable.open(server, call.table());
         return Reply.NO_CONTENT;
     }
 
     private Reply commit(Call call) {
-        committer.commit(call.table, call.json());
-        return loadAfterChange(call.table, call.client);
+        committer.commit(call.table(), call.json());
+        return loadAfterChange(call.table(), call.client);
     }
 
     private Reply dropTable(Call call) {
-        server.dropTable(server.table(call.table), !Boolean.parseBoolean(call.query.get("purgeRequested")));
+        server.dropTable(server.table(call.table()), !Boolean.parseBoolean(call.query.get("purgeRequested")));
         return Reply.NO_CONTENT;
     }
 
@@ -229,8 +211,7 @@ public final class IcebergCatalog {
         try {
             return load(table, client);
         } catch (TidemarkException e) {
-            throw ErrorCode.UNAVAILABLE.error(
-                    "The change was made, but the table cannot be loaded: " + e.getMessage(), e);
+            throw ErrorCode.INTERNAL.error("The change was made, but the table cannot be loaded: " + e.getMessage(), e);
         }
     }
 
@@ -249,15 +230,8 @@ public final class IcebergCatalog {
         return Reply.of(reply.set("metadata", metadata));
     }
 
-    private static ObjectNode namespace() {
-        ObjectNode namespace = Json.object();
-        namespace.putArray("namespace").add(NAMESPACE);
-        namespace.putObject("properties");
-        return namespace;
-    }
-
-    private static Reply noSuchNamespace(String name) {
-        return Reply.error(404, "NoSuchNamespaceException", "Namespace does not exist: " + name);
+    private static TidemarkException noSuchTable(Identifier id) {
+        return ErrorCode.NOT_FOUND.error("Table does not exist: " + id);
     }
 
     private static Reply unsupported(String method, String path) {

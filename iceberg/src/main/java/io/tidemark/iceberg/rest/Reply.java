@@ -35,7 +35,7 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
         return new Reply(status, JSON, Json.bytes(body));
     }
 
-    /** After a 4xx a client deletes the files of its commit, so only errors that changed nothing may have one. */
+    /** After a 4xx, and in older releases a 503, a client deletes the files of its commit. Only a refusal may have one. */
     public static Reply error(TidemarkException error) {
         String message = error.getMessage();
         return switch (error.code()) {

@@ -27,14 +27,11 @@ public record ImportRequest(String table, String source, boolean iceberg, Map<St
     }
 
     /** From the protocol's request to register a table. */
-    public static ImportRequest ofRegistration(JsonNode json) {
+    public static ImportRequest ofRegistration(String table, JsonNode json) {
         return Json.read(
                 "registration",
                 () -> new ImportRequest(
-                        JsonUtil.getString("name", json),
-                        IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)),
-                        true,
-                        Map.of()));
+                        table, IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)), true, Map.of()));
     }
 
     private static boolean isIceberg(String format) {

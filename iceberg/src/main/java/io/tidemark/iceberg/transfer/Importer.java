@@ -54,7 +54,8 @@ public final class Importer {
                 foreign.schema(),
                 foreign.lastColumnId(),
                 request.properties());
-        String pathColumns = IcebergView.pathColumnsOf(foreign.files().stream().map(ForeignTable.File::binding));
+        String pathColumns =
+                IcebergView.pathColumnsOf("", foreign.files().stream().map(ForeignTable.File::binding));
         TableHeader header = pathColumns.isEmpty()
                 ? plain
                 : plain.withProperties(plain.properties().plus(IcebergView.PATH_COLUMNS, pathColumns));

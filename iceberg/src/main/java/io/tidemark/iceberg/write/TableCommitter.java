@@ -51,7 +51,7 @@ public final class TableCommitter {
     }
 
     /** The table that a create request describes. Nothing is stored yet. */
-    public TableHeader define(JsonNode request) {
+    public TableHeader define(String name, JsonNode request) {
         Updates.checkUnpartitioned(request.path("partition-spec").path("fields").isEmpty());
         Updates.checkUnsorted(request.path("write-order").path("fields").isEmpty());
         if (request.hasNonNull("location")) {
@@ -61,7 +61,7 @@ public final class TableCommitter {
                 "table",
                 () -> TableHeaders.of(
                         context.scheduler().uniqueName(),
-                        JsonUtil.getString("name", request),
+                        name,
                         TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request))),
                         0,
                         request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
@@ -83,8 +83,10 @@ public final class TableCommitter {
                 update(server.table(table), updates, request.requirements());
             }
         } catch (TidemarkException e) {
-            // Too old to judge is no refusal.
-            throw e.code() == ErrorCode.EXPIRED ? ErrorCode.INTERNAL.error(e.getMessage(), e) : e;
+            // These leave the outcome unknown, which every client understands from a 500.
+            throw e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.UNAVAILABLE
+                    ? ErrorCode.INTERNAL.error(e.getMessage(), e)
+                    : e;
         }
     }
 

@@ -39,7 +39,7 @@ record ReadRoutes(Server server) {
     private void scan(Exchange exchange) throws IOException {
         RowReply reply = new RowReply(exchange);
         ReadOptions options = options(
-                instant(exchange, exchange.queryInteger("at"), exchange.query("at_time")),
+                instant(exchange, exchange.queryInteger("at"), exchange.query("at_time"), exchange.query("after")),
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
@@ -116,7 +116,11 @@ record ReadRoutes(Server server) {
 
     private ReadOptions lookupOptions(Exchange exchange, Fields request) {
         ReadOptions options = options(
-                instant(exchange, request.integer("at", 0), request.optionalText("at_time")),
+                instant(
+                        exchange,
+                        request.integer("at", 0),
+                        request.optionalText("at_time"),
+                        request.optionalText("after")),
                 request.optionalTexts("columns"),
                 request.integer("limit", 0),
                 request.optionalText("after"));
@@ -132,7 +136,8 @@ record ReadRoutes(Server server) {
         return after.map(options::withAfter).orElse(options);
     }
 
-    private Optional<Long> instant(Exchange exchange, Optional<Long> at, Optional<String> time) {
+    private Optional<Long> instant(
+            Exchange exchange, Optional<Long> at, Optional<String> time, Optional<String> after) {
         if (time.isEmpty()) {
             return at;
         }
@@ -140,6 +145,10 @@ record ReadRoutes(Server server) {
             throw ErrorCode.INVALID.error("Invalid request: give at or at_time, not both");
         }
         Instant moment = (Instant) Values.parse(Type.Primitive.TIMESTAMPTZ, time.get());
+        if (after.isPresent()) {
+            // A later page stays at the first one's instant, though the time may stand for a newer one by now.
+            return Optional.empty();
+        }
         TableState table = server.table(Paths.table(exchange));
         long found = table.instantAt(moment.toEpochMilli())
                 .orElseThrow(() -> ErrorCode.EXPIRED.error(

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.server.Server;
 import io.tidemark.iceberg.rest.IcebergCatalog;
+import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
@@ -24,7 +25,8 @@ public record ServerApi(
         CommitLatencies latencies = new CommitLatencies();
         return Stream.of(
                         new TableRoutes(context, server, imports).routes(),
-                        new WriteRoutes(context, server, spool, latencies).routes(),
+                        new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
+                                .routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new ReadRoutes(server).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports)).routes(),

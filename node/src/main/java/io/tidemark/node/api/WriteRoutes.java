@@ -13,6 +13,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
+import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
@@ -22,7 +23,8 @@ import java.util.List;
 import java.util.Map;
 
 /** Parts and commits. */
-record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatencies latencies) {
+record WriteRoutes(
+        NodeContext context, Server server, Spool spool, NewPartitions partitions, CommitLatencies latencies) {
     /** The Java client reads the spec into the same records, by their own names. */
     private static final ObjectMapper PLAIN = new ObjectMapper();
 
@@ -69,7 +71,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, CommitLatenc
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
-        long instant = CurrentTable.call(server, table, () -> server.execute(table, commit));
+        long instant = CurrentTable.call(server, table, () -> server.execute(table, partitions.resolve(table, commit)));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }

@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.function.Predicate;
 
 /** The fields of one JSON object in a request. Nothing is coerced, except that 1000.0 is an integer, and null means absent. */
 public final class Fields {
-    private static final int MAX_QUOTED_CHARS = 80;
 
     private final JsonNode object;
 
@@ -81,8 +81,7 @@ public final class Fields {
 
     /** The value as an error message shows it. */
     public static String quote(JsonNode value) {
-        String text = value.toString();
-        return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
+        return Values.abbreviate(value.toString());
     }
 
     private Optional<JsonNode> checked(String name, Predicate<JsonNode> valid, String expected) {

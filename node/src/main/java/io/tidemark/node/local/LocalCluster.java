@@ -96,6 +96,10 @@ public final class LocalCluster {
         return Processes.find(nodes());
     }
 
+    public boolean runs(LocalNode node) {
+        return !Processes.find(List.of(node)).isEmpty();
+    }
+
     public Path log(String name) {
         return dir.resolve("logs").resolve(name + ".log");
     }

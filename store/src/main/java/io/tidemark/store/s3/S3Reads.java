@@ -1,6 +1,9 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
@@ -23,6 +26,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
+    private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -84,6 +88,13 @@ final class S3Reads {
                 if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
                     return Optional.empty();
                 }
+                // A file of the user's is examined when it is offered, and no retry gives permission.
+                if (e.statusCode() == FORBIDDEN && Locations.isUri(location)) {
+                    throw ErrorCode.INVALID.error(
+                            "Cannot read " + location
+                                    + ": access is denied, or it is missing. The nodes need s3:GetObject and s3:ListBucket there.",
+                            e);
+                }
                 throw e;
             }
         });
@@ -106,6 +117,10 @@ final class S3Reads {
             } catch (S3Exception e) {
                 if (S3Errors.hasCode(e, "NoSuchKey")) {
                     throw new MissingObjectException(location);
+                }
+                if (S3Errors.hasCode(e, "InvalidObjectState")) {
+                    throw new DamagedObjectException(
+                            location, "it is archived. Restore it, and keep it out of archive storage classes", e);
                 }
                 if (slice != null && e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     throw ReadChecks.tooShort(slice);

@@ -173,11 +173,16 @@ public final class TableLog {
     }
 
     private String checkpoint(long slot) {
-        return checkpoints + digits(COUNTDOWN_START - slot);
+        return checkpoints + countdown(slot);
     }
 
     private String boundaryName(long generation) {
-        return boundaries + digits(COUNTDOWN_START - generation);
+        return boundaries + countdown(generation);
+    }
+
+    /** A name that is listed before those of all lower numbers. */
+    static String countdown(long number) {
+        return digits(COUNTDOWN_START - number);
     }
 
     private static String digits(long number) {

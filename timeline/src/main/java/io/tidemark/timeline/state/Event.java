@@ -14,4 +14,10 @@ public record Event(long instant, long timeMillis, Kind kind, String detail, int
         DROP_INDEX,
         FENCE
     }
+
+    Event notBefore(Event earlier) {
+        return timeMillis >= earlier.timeMillis
+                ? this
+                : new Event(instant, earlier.timeMillis, kind, detail, files, rows);
+    }
 }

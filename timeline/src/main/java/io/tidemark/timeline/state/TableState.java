@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -133,7 +134,9 @@ public record TableState(
 
     public Index index(String name) {
         return findIndex(name)
-                .orElseThrow(() -> ErrorCode.NOT_FOUND.error("Table '" + name() + "' has no index '" + name + "'"));
+                .orElseThrow(() ->
+                        ErrorCode.NOT_FOUND.error("Table '" + name() + "' has no index '" + name + "'. Its indexes are "
+                                + indexes.values().stream().map(Index::name).toList()));
     }
 
     public Index index(long id) {
@@ -155,8 +158,23 @@ public record TableState(
         }
     }
 
-    /** The instant of the last retained event at or before a wall-clock time, by the sequencer's clock. */
+    /** The retained events as users see them. A sequencer's clock may be behind an earlier one's, but times never go back. */
+    public List<Event> events() {
+        List<Event> events = new ArrayList<>(history.size());
+        history.values().forEach(event -> events.add(events.isEmpty() ? event : event.notBefore(events.getLast())));
+        return events;
+    }
+
+    /** The instant of the last of the {@link #events} at or before a time. */
     public OptionalLong instantAt(long timeMillis) {
+        return history.values().stream()
+                .takeWhile(event -> event.timeMillis() <= timeMillis)
+                .mapToLong(Event::instant)
+                .max();
+    }
+
+    /** The last event that its own sequencer stamped at or before a time, so one clock far ahead cannot hold up cleanup. */
+    public OptionalLong lastStampedBy(long timeMillis) {
         for (Event event : history.descendingMap().values()) {
             if (event.timeMillis() <= timeMillis) {
                 return OptionalLong.of(event.instant());

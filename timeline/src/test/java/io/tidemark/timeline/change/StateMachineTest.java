@@ -11,6 +11,7 @@ import io.tidemark.format.part.Part;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Segment;
@@ -146,6 +147,17 @@ class StateMachineTest {
         assertFails(new IndexPlanned("other", "by_postcode", List.of("postcode"), null, 0), ErrorCode.EXISTS);
         assertFails(new IndexPlanned("other", "x", List.of("absent"), null, 0), ErrorCode.INVALID);
         assertFails(new IndexPlanned("other", "../x", List.of("id"), null, 0), ErrorCode.INVALID);
+    }
+
+    @Test
+    void aSlowerClockDoesNotPutACommitIntoThePast() {
+        state = StateMachine.apply(state, commit("a"), 10);
+        state = StateMachine.apply(state, commit("b"), 50);
+        state = StateMachine.apply(state, commit("behind"), 20);
+        assertThat(state.instantAt(30)).hasValue(2);
+        assertThat(state.instantAt(50)).hasValue(4);
+        assertThat(state.events()).extracting(Event::timeMillis).containsExactly(0L, 10L, 50L, 50L);
+        assertThat(state.lastStampedBy(30)).hasValue(4);
     }
 
     private long plan() {

@@ -38,7 +38,6 @@ final class GroupScan {
         return !loaded.isEmpty() || nextGroup < file.footer().groups().size();
     }
 
-    /** The streams of the group before are spoilt. */
     /** Passes over the groups that end before a row, and returns how many rows they have. Call it before any read. */
     int skipTo(int row) {
         List<Group> groups = file.footer().groups();
@@ -49,6 +48,7 @@ final class GroupScan {
         return skipped;
     }
 
+    /** The streams of the group before are spoilt. */
     OpenGroup next() {
         if (loaded.isEmpty()) {
             loadAhead();

@@ -28,7 +28,7 @@ public final class Conversions {
             case BINARY -> kind == Kind.TEXT || unannotated ? BytesConversion.BINARY : null;
             case UUID ->
                 kind == Kind.UUID || (unannotated && leaf.width() == 2 * Long.BYTES) ? new UuidConversion() : null;
-            case INT, LONG -> isInteger(kind) ? new IntegralConversion(kind, primitive) : null;
+            case INT, LONG -> isInteger(kind) ? new IntegralConversion(kind, primitive) : nanoseconds(kind, primitive);
             case DATE, BOOLEAN -> leaf.meaning().type() == type ? new IntegralConversion(kind, primitive) : null;
             case TIMESTAMP, TIMESTAMPTZ -> isTime(kind) ? new IntegralConversion(kind, primitive) : null;
             case FLOAT -> kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(false) : null;
@@ -49,6 +49,11 @@ public final class Conversions {
         return type == Type.Primitive.INT
                 ? stored != type
                 : type == Type.Primitive.LONG && stored instanceof Type.Decimal;
+    }
+
+    /** The way to keep times that are finer than a table's microseconds. */
+    private static @Nullable Conversion nanoseconds(Kind kind, Type.Primitive type) {
+        return kind == Kind.NANOS && type == Type.Primitive.LONG ? new IntegralConversion(Kind.INT64, type) : null;
     }
 
     private static int wholeDigits(Type type) {

@@ -1,0 +1,68 @@
+package io.tidemark.iceberg.transfer;
+
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.footer.FileField.Shape;
+import io.tidemark.format.parquet.footer.Meaning;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** The columns that hold every field of some files. Where no type holds all, the first stays and the misfit is refused later. */
+final class CommonColumns {
+    private static final List<List<Type>> WIDENINGS = List.of(
+            List.of(Type.Primitive.INT, Type.Primitive.LONG), List.of(Type.Primitive.FLOAT, Type.Primitive.DOUBLE));
+
+    private CommonColumns() {}
+
+    /** In order of first appearance. */
+    static List<Column> of(List<FileField> fields) {
+        return fields.stream()
+                .collect(Collectors.groupingBy(
+                        field -> field.name().toLowerCase(Locale.ROOT), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(CommonColumns::column)
+                .toList();
+    }
+
+    private static Column column(List<FileField> versions) {
+        // Data frames give a column no type while it holds only nulls.
+        List<FileField> typed = versions.stream()
+                .filter(field -> field.shape() != Shape.FLAT
+                        || field.firstLeaf().meaning().kind() != Meaning.Kind.ALWAYS_NULL)
+                .toList();
+        return new Column(0, versions.getFirst().name(), type(typed.isEmpty() ? versions : typed), false);
+    }
+
+    private static Type type(List<FileField> versions) {
+        Shape shape = versions.getFirst().shape();
+        List<FileField> alike =
+                versions.stream().filter(field -> field.shape() == shape).toList();
+        IntFunction<Column> child =
+                i -> column(alike.stream().map(field -> field.children().get(i)).toList());
+        return switch (shape) {
+            case FLAT ->
+                alike.stream().map(FileField::type).reduce(CommonColumns::wider).orElseThrow();
+            case LIST -> new Type.ListOf(child.apply(0));
+            case MAP -> new Type.MapOf(child.apply(0), child.apply(1));
+            case STRUCT ->
+                new Type.Struct(of(alike.stream()
+                        .flatMap(field -> field.children().stream())
+                        .toList()));
+        };
+    }
+
+    private static Type wider(Type first, Type second) {
+        if (first instanceof Type.Decimal a && second instanceof Type.Decimal b) {
+            int scale = Math.max(a.scale(), b.scale());
+            int wholeDigits = Math.max(a.precision() - a.scale(), b.precision() - b.scale());
+            return new Type.Decimal(Math.min(Types.MAX_DECIMAL_PRECISION, wholeDigits + scale), scale);
+        }
+        return WIDENINGS.contains(List.of(first, second)) ? second : first;
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.iceberg.transfer;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.command.CatalogFiles;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.server.Server;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+
+/** Lets the files of a later commit keep columns in their paths, as those of an imported folder do. */
+public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
+    /** Returns the same commit, with its files bound to the values in their paths if they have any. */
+    public Commit resolve(String name, Commit commit) {
+        if (commit.files().stream().noneMatch(file -> file.contains("="))) {
+            return commit;
+        }
+        TableState table = server.table(name);
+        List<String> files = commit.files().stream().map(policy::check).toList();
+        // The ledger answers for what was committed before, even if the files are gone by now.
+        if (table.ledger()
+                        .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
+                        .isPresent()
+                || files.stream()
+                        .allMatch(file -> PathValues.below("", file)
+                                .bind(table.schema(), List.of())
+                                .constants()
+                                .isEmpty())) {
+            return commit;
+        }
+        ParquetFiles parquet = context.parquet();
+        List<ParquetSource> sources = context.scheduler()
+                .map(
+                        files,
+                        Importer.PARALLEL_READS,
+                        file -> parquet.inspect(
+                                file,
+                                table.schema(),
+                                PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
+        declare(table, sources);
+        return new Commit(
+                commit.requestId(),
+                commit.parts(),
+                List.of(),
+                commit.upsert(),
+                new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE));
+    }
+
+    private void declare(TableState table, List<ParquetSource> sources) {
+        String before = table.header().properties().getOrDefault(IcebergView.PATH_COLUMNS, "");
+        String after = IcebergView.pathColumnsOf(before, sources.stream().map(ParquetSource::binding));
+        if (!after.equals(before)) {
+            // Bound to the instant that it was worked out from, so that it cannot undo another commit's addition.
+            server.execute(
+                    table,
+                    new AlterTable(new TableAltered(null, Map.of(IcebergView.PATH_COLUMNS, after), List.of()))
+                            .asOf(table::instant));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.iceberg.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.server.Server;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class IcebergCatalogTest {
+    private static final String SCHEMA =
+            "'schema': {'type': 'struct', 'fields': [{'id': 1, 'name': 'a', 'required': false, 'type': 'int'}]}";
+
+    private volatile boolean storeIsAway;
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
+        @Override
+        public byte[] get(String location) {
+            if (storeIsAway) {
+                throw ErrorCode.UNAVAILABLE.error("The store is away");
+            }
+            return super.get(location);
+        }
+    };
+    private final NodeContext context = new NodeContext(
+            scheduler,
+            store,
+            new ReadCache(scheduler, 0),
+            (url, message, timeout) -> message,
+            new SimpleMeterRegistry(),
+            Settings.DEFAULT);
+    private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
+    private final Server server = new Server(context, "server", policy);
+    private final IcebergCatalog catalog = new IcebergCatalog(context, server, policy);
+
+    @AfterEach
+    void stop() {
+        server.close();
+        scheduler.close();
+    }
+
+    @Test
+    void aCommitWithAnUnknownOutcomeIsNever503AfterWhichOlderClientsDeleteItsFiles() {
+        assertThat(post("/default/tables", "{'name': 't', " + SCHEMA + "}").status())
+                .isEqualTo(200);
+        storeIsAway = true;
+        assertThat(post("/default/tables/t", "{'requirements': [], 'updates': []}")
+                        .status())
+                .isEqualTo(500);
+    }
+
+    @Test
+    void aNamespaceStartsTheNamesOfItsTables() {
+        assertThat(post("/sales/tables", "{'name': 't', " + SCHEMA + "}").status())
+                .isEqualTo(404);
+        assertThat(post("", "{'namespace': ['sales']}").status()).isEqualTo(200);
+        assertThat(post("/sales/tables", "{'name': 't', " + SCHEMA + "}").status())
+                .isEqualTo(200);
+        assertThat(server.tableNames()).containsExactly("sales.t");
+    }
+
+    private Reply post(String path, String json) {
+        return catalog.handle(
+                "POST",
+                "/v1/namespaces" + path,
+                Map.of(),
+                Map.of(),
+                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+}
