@@ -6,7 +6,6 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,8 +31,7 @@ public final class Read {
 
     /** The last instant at or before this time. */
     public Read atTime(Instant time) {
-        return new Read(
-                json().put("at_time", time.truncatedTo(ChronoUnit.MICROS).toString()));
+        return new Read(json().put("at_time", time.toString()));
     }
 
     public Read columns(String... names) {

@@ -44,7 +44,11 @@ public final class NodeCommand implements Callable<Integer> {
         LOG_FORMAT.forEach(
                 (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
         int rounds = Integer.getInteger("warm.rounds", 0);
-        Thread warm = Thread.ofPlatform().daemon().start(() -> { long t = System.nanoTime(); if (rounds > 0) WarmUp.run(rounds); System.err.println("WARM " + (System.nanoTime() - t) / 1e9);});
+        Thread warm = Thread.ofPlatform().daemon().start(() -> {
+            long t = System.nanoTime();
+            if (rounds > 0) WarmUp.run(rounds);
+            System.err.println("WARM " + (System.nanoTime() - t) / 1e9);
+        });
         Node node;
         try {
             node = Node.start(options);

@@ -20,9 +20,11 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Scans, lookups, and the check of one against the other. */
@@ -144,13 +146,13 @@ record ReadRoutes(Server server) {
         if (at.isPresent()) {
             throw ErrorCode.INVALID.error("Invalid request: give at or at_time, not both");
         }
-        Instant moment = (Instant) Values.parse(Type.Primitive.TIMESTAMPTZ, time.get());
+        Instant moment = (Instant) Values.parseProbe(Type.Primitive.TIMESTAMPTZ, time.get());
         if (after.isPresent()) {
             // A later page stays at the first one's instant, though the time may stand for a newer one by now.
             return Optional.empty();
         }
         TableState table = server.table(Paths.table(exchange));
-        long found = table.instantAt(moment.toEpochMilli())
+        long found = table.instantAt(TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment)))
                 .orElseThrow(() -> ErrorCode.EXPIRED.error(
                         "Table '" + table.name() + "' retains no instant from " + moment + " or before"));
         // No rows change between one event and the next, so the oldest instant stands in for the last event before it.
