@@ -13,7 +13,7 @@ import java.util.Map;
  * @param upkeepMillis between rounds of settling and compaction
  * @param cleanMillis between rounds of cleanup; a short retention shortens it
  * @param checkpointSlots the least number of log slots between checkpoints
- * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to four times
+ * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times
  * @param segmentRows the most rows that a backfill puts into one run
  * @param smallRunRows runs below this size form the lowest merge tier
  * @param settleKeys the most keys that one round settles

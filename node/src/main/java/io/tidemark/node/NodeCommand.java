@@ -43,14 +43,11 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         LOG_FORMAT.forEach(
                 (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
-        int rounds = Integer.getInteger("warm.rounds", 0);
-        Thread warm = Thread.ofPlatform().daemon().start(() -> {
-            long t = System.nanoTime();
-            if (rounds > 0) WarmUp.run(rounds);
-            System.err.println("WARM " + (System.nanoTime() - t) / 1e9);
-        });
         Node node;
         try {
+            if (options.role.works() && options.slots() > 1) {
+                Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
+            }
             node = Node.start(options);
         } catch (TidemarkException e) {
             LoggerFactory.getLogger(Node.class).error("{}", e.getMessage());

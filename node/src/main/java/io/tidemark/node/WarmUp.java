@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * that all run code which is still being profiled fight over its counters, and starve the compiler as well.
  */
 final class WarmUp {
+    private static final int ROUNDS = 10;
     private static final int FILES = 3;
     private static final int ROWS_PER_FILE = 40_000;
     private static final int RANGES = 2;
@@ -49,13 +50,13 @@ final class WarmUp {
     }
 
     /** Returns how many entries it merged. */
-    static long run(int rounds) {
+    static long run() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             WarmUp warmUp = new WarmUp(scheduler);
             List<ParquetSource> files =
                     IntStream.range(0, FILES).mapToObj(warmUp::writeFile).toList();
             long entries = 0;
-            for (int round = 0; round < rounds; round++) {
+            for (int round = 0; round < ROUNDS; round++) {
                 for (IndexSpec index : INDEXES) {
                     entries += warmUp.build(index, files);
                 }

@@ -28,8 +28,7 @@ final class SegmentBackfill {
     private static final double MERGE_COST = 0.05;
 
     /** {@code begun} is the run so far of a file that is sorted in steps. */
-    private record Gap(
-            long fromId, long toId, long rows, @Nullable Run begun) {}
+    private record Gap(long fromId, long toId, @Nullable Run begun) {}
 
     private final Term term;
     private final Job job;
@@ -51,10 +50,7 @@ final class SegmentBackfill {
     }
 
     private Segment sortAndCut(Segment segment) {
-        long rows = term.state()
-                .retainedFiles(segment.fromId(), segment.toId())
-                .mapToLong(DataFile::rows)
-                .sum();
+        long rows = retainedRows(segment.fromId(), segment.toId());
         TaskGroup group = new TaskGroup(Lane.BUILD);
         List<CompletableFuture<Run>> sorting = new ArrayList<>();
         for (Gap gap : unsorted(segment, rows)) {
@@ -79,6 +75,13 @@ final class SegmentBackfill {
                 cut.index(index.id()).backfill().segments().get(segment.fromId()));
     }
 
+    private long retainedRows(long fromId, long toId) {
+        return term.state()
+                .retainedFiles(fromId, toId)
+                .mapToLong(DataFile::rows)
+                .sum();
+    }
+
     private BackfillSizes sizes() {
         return new BackfillSizes(term.settings().taskRows(), term.board().slots(), pacer.rowsPerSecond());
     }
@@ -89,7 +92,7 @@ final class SegmentBackfill {
         for (Segment.Piece done : segment.pieces().values()) {
             divide(from, done.fromId(), segmentRows, gaps);
             if (done.partial()) {
-                gaps.add(new Gap(done.fromId(), done.toId(), 0, done.run()));
+                gaps.add(new Gap(done.fromId(), done.toId(), done.run()));
             }
             from = done.toId();
         }
@@ -103,10 +106,7 @@ final class SegmentBackfill {
         }
         TableState state = term.state();
         List<DataFile> files = state.retainedFiles(fromId, toId).toList();
-        long rowsLeft = state.retainedFiles(
-                        fromId, state.index(index.id()).plan().fileIds())
-                .mapToLong(DataFile::rows)
-                .sum();
+        long rowsLeft = retainedRows(fromId, state.index(index.id()).plan().fileIds());
         BackfillSizes sizes = sizes();
         int mostFiles = Math.max(IndexTasks.FILES_PER_TASK, files.size() / BackfillSizes.MAX_FAN);
         long mostRowsAtOnce = steps.mostRowsAtOnce();
@@ -124,7 +124,7 @@ final class SegmentBackfill {
             next += group.size();
             long end = next == files.size() ? toId : files.get(next).id();
             long rows = group.stream().mapToLong(DataFile::rows).sum();
-            gaps.add(new Gap(start, end, rows, stepped ? new Run(new long[0], new int[0], List.of()) : null));
+            gaps.add(new Gap(start, end, stepped ? new Run(new long[0], new int[0], List.of()) : null));
             rowsLeft -= rows;
             start = end;
         }
@@ -134,7 +134,7 @@ final class SegmentBackfill {
         if (gap.begun() instanceof Run begun) {
             return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group);
         }
-        pacer.pay(job, gap.rows());
+        pacer.pay(job, retainedRows(gap.fromId(), gap.toId()));
         return sort(gap, group);
     }
 

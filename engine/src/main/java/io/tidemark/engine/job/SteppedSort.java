@@ -37,7 +37,7 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
                 CompletableFuture.completedFuture(begun.run().retaining(term.state()::retains));
         for (int from = (int) begun.run().rows(); file != null && from < file.rows(); ) {
             int to = (int) Math.min(file.rows(), from + stepRows());
-            pacer.pay(job, to - from);
+            pacer.pay(job, term.state().retains(file.id()) ? to - from : 0);
             sorted = job.vital(sorted.thenCombine(sort(file, from, to, group), (before, more) -> {
                 List<Shard> shards =
                         Stream.concat(before.shards().stream(), more.stream()).toList();

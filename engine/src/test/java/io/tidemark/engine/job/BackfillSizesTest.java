@@ -11,8 +11,8 @@ class BackfillSizesTest {
     @Test
     void piecesShrinkAsTheWorkRunsOut() {
         BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
-        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(2 * TASK_ROWS);
-        assertThat(sizes.pieceRows(ROWS, 80_000_000)).isEqualTo(5_000_000);
+        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(6 << 20);
+        assertThat(sizes.pieceRows(ROWS, 60_000_000)).isEqualTo(5_000_000);
         assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(ROWS / 96);
     }
 
@@ -33,7 +33,7 @@ class BackfillSizesTest {
 
     @Test
     void rangesComeInWholeRounds() {
-        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(40);
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(48);
         assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0, 0)).isEqualTo(1);
     }
 
