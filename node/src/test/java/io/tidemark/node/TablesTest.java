@@ -260,6 +260,7 @@ class TablesTest {
     @Test
     void aLateRequestCannotTouchWhatItsSenderNeverSaw() {
         Api table = keyed("late");
+        table.write("id\nfirst\n");
         Api beforeIndex = seeing(table);
         beforeIndex.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
         Api beforeDrop = seeing(table);

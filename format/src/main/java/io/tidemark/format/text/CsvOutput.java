@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Rows as RFC 4180 CSV under a header. Null is an empty cell, and empty text is {@code ""}. */
-final class CsvOutput implements RowOutput {
+final class CsvOutput implements TextOutput {
     private static final QuoteStrategy QUOTES = new QuoteStrategy() {
         @Override
         public boolean quoteEmpty(int line, int field) {
@@ -30,10 +30,14 @@ final class CsvOutput implements RowOutput {
     private final boolean rawText;
 
     CsvOutput(OutputStream output, List<Column> columns, CsvOptions options) {
+        this(output, columns, options.rawText());
+        csv.writeRecord(columns.stream().map(column -> guarded(column.name())).toList());
+    }
+
+    private CsvOutput(OutputStream output, List<Column> columns, boolean rawText) {
         this.csv = CsvWriter.builder().quoteStrategy(QUOTES).build(output, StandardCharsets.UTF_8);
         this.columns = columns;
-        this.rawText = options.rawText();
-        csv.writeRecord(columns.stream().map(column -> guarded(column.name())).toList());
+        this.rawText = rawText;
     }
 
     @Override
@@ -46,6 +50,13 @@ final class CsvOutput implements RowOutput {
             }
         }
         csv.writeRecord(cells);
+    }
+
+    @Override
+    public void writeLater(List<Object[]> rows, OutputStream target) {
+        CsvOutput later = new CsvOutput(target, columns, rawText);
+        rows.forEach(later::write);
+        later.flush();
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Rows as JSON objects: in one document that also gives the instant and the types, or one a line. */
-final class JsonOutput implements RowOutput {
+final class JsonOutput implements TextOutput {
     private static final ObjectMapper FIELDS = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
@@ -77,6 +77,18 @@ final class JsonOutput implements RowOutput {
             if (lines) {
                 json.writeRaw('\n');
             }
+        });
+    }
+
+    @Override
+    public void writeLater(List<Object[]> rows, OutputStream target) {
+        JsonOutput later = new JsonOutput(target, columns, lines);
+        unchecked(() -> {
+            for (Object[] row : rows) {
+                later.json.writeRaw(lines ? "" : ",");
+                later.write(row);
+            }
+            later.json.close();
         });
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.format.text;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.schema.Column;
 import java.io.OutputStream;
 import java.util.List;
@@ -21,6 +22,18 @@ public interface RowOutput {
             case CSV -> new CsvOutput(output, columns, options);
             case PARQUET -> new ParquetOutput(output, columns);
         };
+    }
+
+    /** For long answers. The caller must not change a row once it is written. */
+    static RowOutput openParallel(
+            MediaType type,
+            OutputStream output,
+            List<Column> columns,
+            long instant,
+            CsvOptions options,
+            Scheduler scheduler) {
+        RowOutput plain = open(type, output, columns, instant, options);
+        return plain instanceof TextOutput text ? new ParallelOutput(text, output, scheduler) : plain;
     }
 
     void write(Object[] row);

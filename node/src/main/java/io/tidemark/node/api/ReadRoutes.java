@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.Condition;
 import io.tidemark.engine.read.Count;
@@ -28,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Scans, lookups, and the check of one against the other. */
-record ReadRoutes(Server server) {
+record ReadRoutes(Server server, Scheduler scheduler) {
 
     List<Route> routes() {
         return List.of(
@@ -39,7 +40,7 @@ record ReadRoutes(Server server) {
     }
 
     private void scan(Exchange exchange) throws IOException {
-        RowReply reply = new RowReply(exchange);
+        RowReply reply = new RowReply(exchange, scheduler);
         ReadOptions options = options(
                 instant(exchange, exchange.queryInteger("at"), exchange.query("at_time"), exchange.query("after")),
                 scannedColumns(exchange),
@@ -77,7 +78,7 @@ record ReadRoutes(Server server) {
                 "count",
                 "addresses",
                 "explain");
-        RowReply reply = new RowReply(exchange);
+        RowReply reply = new RowReply(exchange, scheduler);
         ReadOptions options = lookupOptions(exchange, request);
         boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {

@@ -1,6 +1,7 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
@@ -8,6 +9,7 @@ import io.tidemark.format.text.RowOutput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,10 +28,12 @@ final class RowReply {
     private static final int MOST_CANDIDATES_TO_HOLD = 512;
 
     private final Exchange exchange;
+    private final Scheduler scheduler;
     private final MediaType format;
     private final CsvOptions csv;
 
-    RowReply(Exchange exchange) {
+    RowReply(Exchange exchange, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.exchange = exchange;
         String chosen = negotiate(exchange.accepted());
         this.format = MediaType.ofContentType(chosen);
@@ -43,8 +47,10 @@ final class RowReply {
     /** The rows of a slow {@code lookup} go out as they come, not when a buffer is full. */
     void send(Answer answer, boolean lookup, boolean explain) throws IOException {
         exchange.setHeader(INSTANT_HEADER, Long.toString(answer.instant()));
-        RowOutput output =
-                RowOutput.open(format, exchange.stream(format.contentType()), answer.columns(), answer.instant(), csv);
+        OutputStream stream = exchange.stream(format.contentType());
+        RowOutput output = lookup
+                ? RowOutput.open(format, stream, answer.columns(), answer.instant(), csv)
+                : RowOutput.openParallel(format, stream, answer.columns(), answer.instant(), csv, scheduler);
         long heldSince = System.nanoTime();
         Object[] row = answer.hasNext() ? answer.next() : null;
         for (long rows = 1; row != null; rows++) {

@@ -28,7 +28,7 @@ public record ServerApi(
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
                                 .routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
-                        new ReadRoutes(server).routes(),
+                        new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports)).routes(),
                         new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
                         List.of(
