@@ -9,7 +9,7 @@ neighbours in the index, so the question was who looks, and when. The options we
 | Count while merging | Nearly free, but a merge sees one segment, and a table of over 2³¹ rows has several. It also cannot tell a duplicate from a superseded row, and confirming hashes would delay `ready`. |
 | Tasks on the workers, after `ready` | The fastest. But each task needs the list of files and vectors, and the scan competes with the next build and the first lookups. Among 30 billion 48-bit hashes about 1.6 million pairs collide (n²/2⁴⁹), and each costs two row fetches. |
 | `verify` from the command line | Reads all key columns again under a pin that holds up cleanup, and HTTP users see nothing. |
-| Small steps on the sequencer | Chosen. |
+| Small steps on the sequencer | Chosen. It took a part of a core there for minutes, so a large table's steps now go to a worker. |
 
 Two facts make the steps simple. Key ranges are independent, so each step takes the newest state and needs no pin. And
 duplicates come only from the import, so commits that are still in the tail can be left out; for all other files the

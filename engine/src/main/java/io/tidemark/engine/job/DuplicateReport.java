@@ -34,7 +34,7 @@ final class DuplicateReport {
                 && state.schema().isKey(index.spec().columns());
     }
 
-    /** Does a little of the work. The pauses between calls keep its load on the sequencer low. */
+    /** Does a little of the work. The pauses between calls keep its load low. */
     void step() {
         TableState state = term.state();
         if (Committed.neverWritten(state)) {
@@ -44,7 +44,8 @@ final class DuplicateReport {
         DuplicateSearch running = search == null ? new DuplicateSearch(term.node(), state.index(indexId)) : search;
         search = running;
         try {
-            running.step(state).ifPresent(this::record);
+            running.step(state, BoardSurveyors.ifWorthwhile(term.node(), term.board(), term.lifetime(), state))
+                    .ifPresent(this::record);
         } catch (DamagedObjectException damage) {
             // Cleanup may have overtaken the step. But lasting damage should not fill the log.
             term.lifetime().pause(PAUSE_AFTER_DAMAGE);

@@ -51,8 +51,8 @@ final class DuplicateKeys {
             addresses[count++] = address;
         }
 
-        /** The addresses of each hash that several live entries have. Only those with a repeated hash are tested. */
-        List<List<Long>> sharingAHash(LongPredicate live) {
+        /** The addresses of each hash that several entries have. */
+        List<long[]> sharingAHash() {
             long[] sorted = Arrays.copyOf(hashes, count);
             Arrays.sort(sorted);
             long[] repeated = IntStream.range(1, count)
@@ -61,11 +61,13 @@ final class DuplicateKeys {
                     .toArray();
             Map<Long, List<Long>> groups = new TreeMap<>();
             for (int i = 0; i < count; i++) {
-                if (Arrays.binarySearch(repeated, hashes[i]) >= 0 && live.test(addresses[i])) {
+                if (Arrays.binarySearch(repeated, hashes[i]) >= 0) {
                     groups.computeIfAbsent(hashes[i], hash -> new ArrayList<>()).add(addresses[i]);
                 }
             }
-            return groups.values().stream().filter(group -> group.size() > 1).toList();
+            return groups.values().stream()
+                    .map(group -> group.stream().mapToLong(Long::longValue).toArray())
+                    .toList();
         }
     }
 
@@ -79,10 +81,15 @@ final class DuplicateKeys {
         this.keyColumns = keyColumns;
     }
 
-    void check(TableState state, List<List<Long>> sharingAHash) {
+    /** The addresses here and in {@code live} name a file by its place in {@code fileIds}. */
+    void check(TableState state, long[] fileIds, List<long[]> sharingAHash, LongPredicate live) {
         List<Long> batch = new ArrayList<>();
-        for (List<Long> group : sharingAHash) {
-            batch.addAll(group);
+        for (long[] group : sharingAHash) {
+            List<Long> alive = Arrays.stream(group)
+                    .filter(live)
+                    .mapToObj(placed -> Address.of(fileIds[(int) Address.fileId(placed)], Address.position(placed)))
+                    .toList();
+            batch.addAll(alive.size() > 1 ? alive : List.of());
             if (batch.size() >= ROWS_PER_FETCH) {
                 compareKeys(state, batch);
                 batch.clear();

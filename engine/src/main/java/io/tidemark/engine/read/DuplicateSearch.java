@@ -11,20 +11,23 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the duplicate keys of a record-key index in small steps, one key range each. Ranges do not depend on each
+ * Counts the duplicate keys of a record-key index in small steps, a few key ranges each. Ranges do not depend on each
  * other, so every step may take a newer state, and the search needs no pin.
  *
  * <p>Only a first import can bring duplicates. So the search leaves out the commits that are still in the tail, and for
  * the other files their vectors alone tell which rows are dead.
  */
 public final class DuplicateSearch {
+    private static final int RANGES_PER_TASK = 4;
+
     private final Readers readers;
     private final Index index;
     private final Deque<EntryRange> ranges = new ArrayDeque<>();
@@ -36,9 +39,9 @@ public final class DuplicateSearch {
     }
 
     /** Returns the count once it is known, which ends the search. A step that fails may be repeated. */
-    public OptionalLong step(TableState state) {
+    public OptionalLong step(TableState state, @Nullable Surveyors workers) {
         Coverage coverage = state.index(index.id()).coverage();
-        Set<Long> files = new HashSet<>();
+        LongStream.Builder files = LongStream.builder();
         for (DataFile file : state.filesAt(state.instant()).toList()) {
             if (!state.tail().commits().containsKey(file.addedAt())) {
                 if (coverage.debt().contains(file.id()) || lags(state.tail(), file)) {
@@ -51,8 +54,10 @@ public final class DuplicateSearch {
         if (ranges.isEmpty()) {
             ranges.addAll(EntryRange.divide(runs(state.index(index.id())).toList()));
         }
-        found += countIn(ranges.getFirst(), state, files);
-        ranges.removeFirst();
+        List<EntryRange> some =
+                ranges.stream().limit(workers == null ? 1 : RANGES_PER_TASK).toList();
+        found += countIn(some, state, files.build().toArray(), workers);
+        some.forEach(_ -> ranges.removeFirst());
         return ranges.isEmpty() || found >= DuplicateKeys.MAX_COUNTED ? OptionalLong.of(found) : OptionalLong.empty();
     }
 
@@ -61,24 +66,23 @@ public final class DuplicateSearch {
         return !tail.between(file.settledThrough(), tail.settledThrough()).isEmpty();
     }
 
-    private long countIn(EntryRange range, TableState state, Set<Long> files) {
-        DuplicateKeys.Entries entries = new DuplicateKeys.Entries();
-        runs(state.index(index.id()))
-                .map(run -> run.retaining(files::contains))
-                .filter(run -> run.coveredRows().findAny().isPresent())
-                .forEach(run -> readers.runs()
-                        .scan(
-                                index.spec().layout(),
-                                run,
-                                range.from(),
-                                range.to(),
-                                (hash, file, position) -> entries.add(hash, Address.of(file, position))));
+    private long countIn(List<EntryRange> some, TableState state, long[] files, @Nullable Surveyors workers) {
+        EntrySurvey survey = EntrySurvey.of(
+                index.spec().layout(), EntrySurvey.runsOf(state.index(index.id()), files), some, files.length, true);
+        List<long[]> sharing = workers == null ? null : workers.take(survey).sharingAHash();
+        if (sharing == null) {
+            sharing = some.stream()
+                    .flatMap(range ->
+                            survey.read(readers, range, Fingerprints.ofFiles(files.length), _ -> true).stream())
+                    .toList();
+        }
         DuplicateKeys duplicates = new DuplicateKeys(readers, index.spec().columns());
         duplicates.check(
                 state,
-                entries.sharingAHash(
-                        address -> !readers.vector(Objects.requireNonNull(state.file(Address.fileId(address))))
-                                .kills(Address.position(address), state.instant())));
+                files,
+                sharing,
+                placed -> !readers.vector(Objects.requireNonNull(state.file(files[(int) Address.fileId(placed)])))
+                        .kills(Address.position(placed), state.instant()));
         return duplicates.count();
     }
 

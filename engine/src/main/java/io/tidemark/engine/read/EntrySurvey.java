@@ -3,7 +3,10 @@ package io.tidemark.engine.read;
 import io.tidemark.engine.live.Readers;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,20 @@ record EntrySurvey(Layout layout, List<Run> runs, List<EntryRange> ranges, int f
 
     /** @param sharingAHash dead rows included. Null if there were too many, and the survey was given up. */
     record Found(Fingerprints fingerprints, @Nullable List<long[]> sharingAHash) {}
+
+    /** The index's runs with each file's id replaced by its place in {@code ids}, and other files dropped. */
+    static List<Run> runsOf(Index index, long[] ids) {
+        return index.coverage().runs().values().stream()
+                .map(StoredRun::run)
+                .map(run -> new Run(
+                        Arrays.stream(run.fileIds())
+                                .map(id -> Math.max(Run.DROPPED, Arrays.binarySearch(ids, id)))
+                                .toArray(),
+                        run.fileRows(),
+                        run.shards()))
+                .filter(run -> run.coveredRows().findAny().isPresent())
+                .toList();
+    }
 
     /** Leaves out the shards that the ranges do not touch. */
     static EntrySurvey of(Layout layout, List<Run> runs, List<EntryRange> ranges, int files, boolean unique) {
@@ -58,9 +75,7 @@ record EntrySurvey(Layout layout, List<Run> runs, List<EntryRange> ranges, int f
                 }
             });
         }
-        return entries.sharingAHash(_ -> true).stream()
-                .map(group -> group.stream().mapToLong(Long::longValue).toArray())
-                .toList();
+        return entries.sharingAHash();
     }
 
     @Override

@@ -34,6 +34,7 @@ final class Verifier {
     private final Index index;
     private final @Nullable Surveyors workers;
     private final List<DataFile> files;
+    private final long[] ids;
     private final Fingerprints inData;
     private final Fingerprints inIndex;
     private final @Nullable DuplicateKeys duplicates;
@@ -46,6 +47,7 @@ final class Verifier {
         this.index = index;
         this.workers = workers;
         this.files = view.filesFrom(0).toList();
+        this.ids = files.stream().mapToLong(DataFile::id).toArray();
         this.inData = Fingerprints.ofFiles(files.size());
         this.inIndex = Fingerprints.ofFiles(files.size());
         this.duplicates = view.state().schema().isKey(index.spec().columns())
@@ -55,14 +57,13 @@ final class Verifier {
     }
 
     Verification verify() {
-        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
         int atOnce = workers == null ? PARALLELISM : Math.clamp(workers.slots(), PARALLELISM, MOST_SURVEYS_AT_ONCE);
-        readData(ids, atOnce);
-        readIndex(ids, atOnce);
+        readData(atOnce);
+        readIndex(atOnce);
         return compare();
     }
 
-    private void readData(long[] ids, int atOnce) {
+    private void readData(int atOnce) {
         List<TailCommit> tail = List.copyOf(view.state().tail().between(0, view.instant()));
         Liveness own = view.liveness()
                 .forRows(
@@ -87,11 +88,8 @@ final class Verifier {
         });
     }
 
-    private void readIndex(long[] ids, int atOnce) {
-        List<Run> runs = index.coverage().runs().values().stream()
-                .map(stored -> numberedBy(ids, stored.run()))
-                .filter(run -> run.coveredRows().findAny().isPresent())
-                .toList();
+    private void readIndex(int atOnce) {
+        List<Run> runs = EntrySurvey.runsOf(index, ids);
         List<EntryRange> ranges = EntryRange.divide(runs);
         int perSurvey = workers == null ? 1 : Math.clamp(ranges.size() / (2L * atOnce), 1, MOST_RANGES_PER_SURVEY);
         List<EntrySurvey> left = ranges.stream()
@@ -131,32 +129,12 @@ final class Verifier {
 
     private void countDuplicates(List<long[]> sharingAHash) {
         if (duplicates != null) {
-            duplicates.check(
-                    view.state(),
-                    sharingAHash.stream()
-                            .map(group -> Arrays.stream(group)
-                                    .filter(this::live)
-                                    .mapToObj(this::withFileId)
-                                    .toList())
-                            .filter(group -> group.size() > 1)
-                            .toList());
+            duplicates.check(view.state(), ids, sharingAHash, this::live);
         }
     }
 
     private boolean live(long placed) {
         return !dead[(int) Address.fileId(placed)].contains(Address.position(placed));
-    }
-
-    private long withFileId(long placed) {
-        return Address.of(files.get((int) Address.fileId(placed)).id(), Address.position(placed));
-    }
-
-    /** The run with each file's id replaced by its place in {@code ids}, and other files dropped. */
-    private static Run numberedBy(long[] ids, Run run) {
-        long[] places = Arrays.stream(run.fileIds())
-                .map(id -> Math.max(Run.DROPPED, Arrays.binarySearch(ids, id)))
-                .toArray();
-        return new Run(places, run.fileRows(), run.shards());
     }
 
     private Verification compare() {

@@ -10,6 +10,7 @@ import io.tidemark.engine.command.DiscardRun;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.job.BoardSurveyors;
 import io.tidemark.engine.job.ReadPins;
 import io.tidemark.engine.read.Surveyors;
 import io.tidemark.engine.read.TableReader;
@@ -118,7 +119,7 @@ final class HostedTable implements TableSource {
 
     @Override
     public @Nullable Surveyors surveyors(TableState state) {
-        return BoardSurveyors.worthwhile(host, state) ? new BoardSurveyors(host) : null;
+        return BoardSurveyors.ifWorthwhile(host.node(), host.board(), host.lifetime(), state);
     }
 
     @Override
