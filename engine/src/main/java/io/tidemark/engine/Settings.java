@@ -18,6 +18,7 @@ import java.util.Map;
  * @param smallRunRows runs below this size form the lowest merge tier
  * @param settleKeys the most keys that one round settles
  * @param settleRowsPerKey settling goes through a record-key run that has this many rows for each key of the round
+ * @param tailHeapKeys the most unsettled keys of a table that a server holds in its heap; the rest go to its disk
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
  */
@@ -30,10 +31,11 @@ public record Settings(
         long smallRunRows,
         long settleKeys,
         long settleRowsPerKey,
+        long tailHeapKeys,
         long fileRows,
         long fileBytes) {
-    public static final Settings DEFAULT =
-            new Settings(60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 40, 1 << 19, 512 << 20);
+    public static final Settings DEFAULT = new Settings(
+            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 40, 32_000_000, 1 << 19, 512 << 20);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

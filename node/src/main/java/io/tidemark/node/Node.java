@@ -127,7 +127,7 @@ public final class Node implements AutoCloseable {
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
-            Server server = new Server(context, url, imports);
+            Server server = new Server(context, url, imports, spool);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             scheduler.awaitDone(scheduler.start(server::openTables), LONGEST_TABLE_LOAD);

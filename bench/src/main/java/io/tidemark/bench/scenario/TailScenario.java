@@ -13,11 +13,13 @@ import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
+import io.tidemark.node.api.Spool;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -63,11 +66,12 @@ public final class TailScenario {
                 commit -> write(store, commit));
     }
 
-    public static Map<String, Object> run(int commits, boolean alternatives) {
-        try (SystemScheduler scheduler = new SystemScheduler()) {
+    public static Map<String, Object> run(int commits, long heapKeys, boolean alternatives) {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Spool spool = new Spool(Optional.empty())) {
             TailScenario scenario = new TailScenario(scheduler, commits);
             Map<String, Object> figures = new LinkedHashMap<>(Map.of("keys", scenario.keys()));
-            scenario.merged(figures);
+            scenario.merged(new TailBudget(heapKeys, spool, scheduler), figures);
             if (alternatives) {
                 figures.put("one_index_a_commit", scenario.perCommit());
                 figures.put("map_of_real_keys", scenario.realKeys());
@@ -76,8 +80,8 @@ public final class TailScenario {
         }
     }
 
-    private void merged(Map<String, Object> figures) {
-        RollingTail rolling = new RollingTail(loader, scheduler);
+    private void merged(TailBudget budget, Map<String, Object> figures) {
+        RollingTail rolling = new RollingTail(loader, budget, scheduler);
         long start = System.nanoTime();
         for (int commit = 1; commit <= commits; commit++) {
             rolling.covering(0, commit, (after, through) -> parts.subList((int) after, (int) through));

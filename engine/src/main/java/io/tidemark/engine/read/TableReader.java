@@ -9,6 +9,8 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.Scratch;
+import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -38,12 +40,15 @@ public final class TableReader {
     private final Warmth warmth;
     private final long smallRunRows;
 
-    public TableReader(NodeContext context, TableSource source) {
+    public TableReader(NodeContext context, TableSource source, Scratch scratch) {
         this.readers = Readers.of(context);
         this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = source;
         this.recovery = new Recovery(source);
-        this.tail = new RollingTail(readers.tailLoader(), context.scheduler());
+        this.tail = new RollingTail(
+                readers.tailLoader(),
+                new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),
+                context.scheduler());
         this.headStart = new HeadStart(source, fanout, context.scheduler());
         this.warmth = new Warmth(readers);
         this.smallRunRows = context.settings().smallRunRows();

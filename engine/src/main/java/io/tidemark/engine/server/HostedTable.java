@@ -55,7 +55,7 @@ final class HostedTable implements TableSource {
         this.id = id;
         this.timeline = new Timeline(new TableLog(host.node().store(), id), scheduler);
         this.succession = new Succession(host, timeline);
-        this.reader = new TableReader(host.node(), this);
+        this.reader = new TableReader(host.node(), this, host.scratch());
     }
 
     HostedTable started() {
@@ -179,7 +179,7 @@ final class HostedTable implements TableSource {
         succession.resign();
         Head head = timeline.forgetDroppedContents();
         // The old reader holds the tail.
-        reader = new TableReader(host.node(), this);
+        reader = new TableReader(host.node(), this, host.scratch());
         ObjectStore store = host.node().store();
         if (!head.state().header().keepsFiles()) {
             for (String folder :

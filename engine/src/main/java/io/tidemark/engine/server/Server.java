@@ -10,6 +10,7 @@ import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.Smile;
@@ -34,9 +35,15 @@ public final class Server implements AutoCloseable {
     private final ServerDirectory directory;
     private final HostedTables tables;
 
-    /** {@code url} is where other nodes reach {@link #handle}. */
+    /** A server with no disk of its own. */
     public Server(NodeContext node, String url, ImportPolicy imports) {
-        this.host = new Host(node, url, imports, new TaskBoard(node.scheduler()), new Lifetime(node.scheduler()));
+        this(node, url, imports, Scratch.IN_HEAP);
+    }
+
+    /** {@code url} is where other nodes reach {@link #handle}. */
+    public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch) {
+        this.host =
+                new Host(node, url, imports, scratch, new TaskBoard(node.scheduler()), new Lifetime(node.scheduler()));
         this.catalog = new Catalog(node.store());
         this.tables = new HostedTables(host, catalog);
         this.directory = new ServerDirectory(node.store());

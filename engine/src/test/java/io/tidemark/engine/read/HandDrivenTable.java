@@ -25,6 +25,7 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.BackfillDivided;
@@ -81,7 +82,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                     new ColumnDefinition("postcode", "string", false),
                     new ColumnDefinition("version", "long", false)),
             List.of("id"));
-    final TableReader reader = new TableReader(context, this);
+    final TableReader reader = new TableReader(context, this, Scratch.IN_HEAP);
 
     boolean hasWorkers;
 

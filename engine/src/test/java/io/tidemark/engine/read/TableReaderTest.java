@@ -8,6 +8,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.read.HandDrivenTable.Batch;
+import io.tidemark.format.tail.Scratch;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -213,22 +214,25 @@ class TableReaderTest {
         TableState stale = table.fresh();
         table.upsert(row("changed", "B"));
         AtomicInteger headStarts = new AtomicInteger();
-        TableReader distant = new TableReader(table.context, new TableSource() {
-            @Override
-            public TableState fresh() {
-                table.scheduler.sleep(Duration.ofMillis(20));
-                return table.fresh();
-            }
+        TableReader distant = new TableReader(
+                table.context,
+                new TableSource() {
+                    @Override
+                    public TableState fresh() {
+                        table.scheduler.sleep(Duration.ofMillis(20));
+                        return table.fresh();
+                    }
 
-            @Override
-            public TableState known() {
-                headStarts.incrementAndGet();
-                return stale;
-            }
+                    @Override
+                    public TableState known() {
+                        headStarts.incrementAndGet();
+                        return stale;
+                    }
 
-            @Override
-            public void reportDamagedRun(long indexId, long runId) {}
-        });
+                    @Override
+                    public void reportDamagedRun(long indexId, long runId) {}
+                },
+                Scratch.IN_HEAP);
 
         while (headStarts.get() < 4) {
             assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("changed"), LATEST)))

@@ -4,16 +4,18 @@ import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's tail of one table. It reads each commit once, merges segments so that a probe visits about as many as
- * the logarithm of the commits, and lets go of what has been settled.
+ * the logarithm of the commits, spills the largest when the heap has its fill, and lets go of what has been settled.
  */
 public final class RollingTail {
     /** Settled writes stay this long, for readers that took their table state just before the settling. */
@@ -31,13 +33,15 @@ public final class RollingTail {
     private record Floor(long instant, long seenAtNanos) {}
 
     private final TailLoader loader;
+    private final TailBudget budget;
     private final Scheduler scheduler;
     private final AtomicReference<Held> held = new AtomicReference<>(new Held(TailIndex.EMPTY, -1, -1));
     private final AtomicReference<@Nullable CompletableFuture<?>> extending = new AtomicReference<>();
     private final AtomicBoolean merging = new AtomicBoolean();
     private volatile Floor floor = new Floor(-1, 0);
 
-    public RollingTail(TailLoader loader, Scheduler scheduler) {
+    public RollingTail(TailLoader loader, TailBudget budget, Scheduler scheduler) {
+        this.budget = budget;
         this.loader = loader;
         this.scheduler = scheduler;
     }
@@ -53,7 +57,7 @@ public final class RollingTail {
             if (now.after() > settled) {
                 return loader.load(commits.between(settled, through));
             }
-            if (now.through() >= through) {
+            if (now.through() >= through && !now.tail().lost()) {
                 return now.tail();
             }
             CompletableFuture<?> mine = new CompletableFuture<>();
@@ -85,11 +89,16 @@ public final class RollingTail {
     }
 
     private void extend(long settled, long through, Commits commits) {
-        long had = held().through();
+        Held before = held();
+        long had = before.tail().lost() ? -1 : before.through();
         if (had >= through) {
             return;
         }
-        List<TailSegment> added = loader.segments(commits.between(Math.max(had, settled), through));
+        List<PartKeys> parts = commits.between(Math.max(had, settled), through);
+        AtomicLong built = new AtomicLong();
+        List<TailSegment> added = loader.segments(
+                parts,
+                segment -> budget.shouldSpill(built.addAndGet(segment.size())) ? budget.spill(segment) : segment);
         held.updateAndGet(now -> {
             List<TailSegment> segments =
                     new ArrayList<>(had < settled ? List.of() : now.tail().segments());
@@ -128,19 +137,35 @@ public final class RollingTail {
     private void mergeAll(boolean inBackground) {
         boolean handedOver = false;
         try {
-            for (List<TailSegment> pair = nextPair(); !pair.isEmpty(); pair = nextPair()) {
-                if (!inBackground && pair.get(0).size() + pair.get(1).size() > MAX_KEYS_TO_MERGE_INLINE) {
+            for (List<TailSegment> next = nextToReplace(); !next.isEmpty(); next = nextToReplace()) {
+                if (!inBackground && next.stream().mapToInt(TailSegment::size).sum() > MAX_KEYS_TO_MERGE_INLINE) {
                     scheduler.start(() -> mergeAll(true));
                     handedOver = true;
                     return;
                 }
-                replace(pair, pair.get(0).merge(pair.get(1)));
+                replace(
+                        next,
+                        next.size() == 1
+                                ? budget.spill(next.get(0))
+                                : next.get(0).merge(next.get(1)));
             }
         } finally {
             if (!handedOver) {
                 merging.set(false);
             }
         }
+    }
+
+    /** Two segments to merge, or else one to spill, or nothing. */
+    private List<TailSegment> nextToReplace() {
+        List<TailSegment> pair = nextPair();
+        List<TailSegment> inHeap =
+                current().segments().stream().filter(TailSegment::inHeap).toList();
+        return pair.isEmpty()
+                        && budget.shouldSpill(
+                                inHeap.stream().mapToLong(TailSegment::size).sum())
+                ? List.of(Collections.max(inHeap, Comparator.comparingInt(TailSegment::size)))
+                : pair;
     }
 
     /**
@@ -154,7 +179,10 @@ public final class RollingTail {
         for (int i = 0; i + 1 < segments.size(); i++) {
             int earlier = segments.get(i).size();
             int later = segments.get(i + 1).size();
-            if (earlier < 2 * later && earlier + later < bestKeys) {
+            if (earlier < 2 * later
+                    && earlier + later < bestKeys
+                    && segments.get(i).inHeap()
+                    && segments.get(i + 1).inHeap()) {
                 best = segments.subList(i, i + 2);
                 bestKeys = earlier + later;
             }
@@ -162,15 +190,15 @@ public final class RollingTail {
         return best;
     }
 
-    private void replace(List<TailSegment> pair, TailSegment merged) {
+    private void replace(List<TailSegment> old, TailSegment replacement) {
         held.updateAndGet(now -> {
             List<TailSegment> segments = new ArrayList<>(now.tail().segments());
-            int at = Collections.indexOfSubList(segments, pair);
+            int at = Collections.indexOfSubList(segments, old);
             if (at < 0) {
                 return now;
             }
-            segments.set(at, merged);
-            segments.remove(at + 1);
+            segments.subList(at, at + old.size()).clear();
+            segments.add(at, replacement);
             return new Held(new TailIndex(segments, null), now.after(), now.through());
         });
     }

@@ -68,6 +68,10 @@ public final class TailIndex {
                 + (filter == null ? 0 : filter.memoryBytes());
     }
 
+    boolean lost() {
+        return segments.stream().anyMatch(TailSegment::lost);
+    }
+
     List<TailSegment> segments() {
         return segments;
     }

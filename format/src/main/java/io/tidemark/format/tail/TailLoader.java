@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import io.tidemark.core.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Builds a {@link TailIndex} from the hashes in commits' key sets. */
 public final class TailLoader {
@@ -19,19 +20,20 @@ public final class TailLoader {
 
     /** Parts must be in write order. */
     public TailIndex load(List<PartKeys> parts) {
-        return new TailIndex(segments(parts), null);
+        return new TailIndex(segments(parts, segment -> segment), null);
     }
 
-    List<TailSegment> segments(List<PartKeys> parts) {
+    /** Each segment passes through {@code place} as soon as it is built. */
+    List<TailSegment> segments(List<PartKeys> parts, UnaryOperator<TailSegment> place) {
         return scheduler.map(
                 group(parts),
                 PARALLEL_SEGMENTS,
-                spans -> TailSegment.of(
+                spans -> place.apply(TailSegment.of(
                         spans,
                         scheduler.map(
                                 spans,
                                 PARALLEL_READS,
-                                span -> keySets.hashes(span.part().keys()))));
+                                span -> keySets.hashes(span.part().keys())))));
     }
 
     private static List<List<TailSegment.Span>> group(List<PartKeys> parts) {

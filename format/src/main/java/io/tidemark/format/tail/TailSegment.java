@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.format.key.KeyHash;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,6 @@ final class TailSegment {
     static final int MAX_KEYS = 1 << ORDINAL_BITS;
 
     private static final int KEPT_HASH_BITS = Long.SIZE - 1 - ORDINAL_BITS;
-    private static final int KEYS_PER_BUCKET = 8;
 
     /** Consecutive keys of one part. Only a part of over {@link #MAX_KEYS} keys has more than one. */
     record Span(PartKeys part, int firstPosition, int count) {
@@ -31,29 +31,18 @@ final class TailSegment {
 
     private final List<Span> spans;
     private final int[] spanStarts;
-    private final long[] entries;
-    private final int bucketShift;
-    private final int[] bucketStarts;
+    private final SortedEntries entries;
     private final WriteOrder first;
     private final WriteOrder last;
 
-    private TailSegment(List<Span> spans, long[] sortedEntries) {
+    private TailSegment(List<Span> spans, SortedEntries entries) {
         this.spans = List.copyOf(spans);
-        this.entries = sortedEntries;
+        this.entries = entries;
         this.first = spans.get(0).first();
         this.last = spans.get(spans.size() - 1).last();
         this.spanStarts = new int[spans.size()];
         for (int i = 1; i < spanStarts.length; i++) {
             spanStarts[i] = spanStarts[i - 1] + spans.get(i - 1).count();
-        }
-        int bucketBits = Integer.SIZE - Integer.numberOfLeadingZeros(entries.length / (2 * KEYS_PER_BUCKET));
-        this.bucketShift = Long.SIZE - 1 - bucketBits;
-        this.bucketStarts = new int[(1 << bucketBits) + 1];
-        for (long entry : entries) {
-            bucketStarts[(int) (entry >>> bucketShift) + 1]++;
-        }
-        for (int i = 1; i < bucketStarts.length; i++) {
-            bucketStarts[i] += bucketStarts[i - 1];
         }
     }
 
@@ -69,28 +58,41 @@ final class TailSegment {
             }
         }
         Arrays.sort(entries);
-        return new TailSegment(spans, entries);
+        return new TailSegment(spans, new HeapEntries(entries));
     }
 
     /** Joins this segment with the one that follows it. */
     TailSegment merge(TailSegment later) {
-        long[] merged = new long[size() + later.size()];
-        for (int mine = 0, theirs = 0, out = 0; out < merged.length; out++) {
-            boolean takeMine =
-                    theirs == later.size() || (mine < size() && entries[mine] < later.entries[theirs] + size());
-            merged[out] = takeMine ? entries[mine++] : later.entries[theirs++] + size();
+        long[] mine = entries.toArray();
+        long[] theirs = later.entries.toArray();
+        long[] merged = new long[mine.length + theirs.length];
+        for (int i = 0, j = 0, out = 0; out < merged.length; out++) {
+            boolean takeMine = j == theirs.length || (i < mine.length && mine[i] < theirs[j] + mine.length);
+            merged[out] = takeMine ? mine[i++] : theirs[j++] + mine.length;
         }
         List<Span> allSpans = new ArrayList<>(spans);
         allSpans.addAll(later.spans);
-        return new TailSegment(allSpans, merged);
+        return new TailSegment(allSpans, new HeapEntries(merged));
+    }
+
+    TailSegment spilledTo(Scratch scratch) throws IOException {
+        return new TailSegment(spans, new SpilledEntries(entries.toArray(), scratch));
+    }
+
+    boolean inHeap() {
+        return entries instanceof HeapEntries;
+    }
+
+    boolean lost() {
+        return entries instanceof SpilledEntries spilled && spilled.lost();
     }
 
     int size() {
-        return entries.length;
+        return entries.size();
     }
 
     long memoryBytes() {
-        return (long) entries.length * Long.BYTES + (long) bucketStarts.length * Integer.BYTES;
+        return entries.memoryBytes();
     }
 
     WriteOrder first() {
@@ -105,20 +107,20 @@ final class TailSegment {
     @Nullable
     TailEntry firstAfter(long hash, WriteOrder place) {
         long prefix = prefix(hash);
-        int found = search(prefix, writesThrough(place));
-        return found < entries.length ? entryWith(prefix, found) : null;
+        int before = writesThrough(place);
+        return before < size() ? write(prefix, entries.ceiling(prefix + before)) : null;
     }
 
     /** The latest write with this hash at or before the given place. */
     @Nullable
     TailEntry lastThrough(long hash, WriteOrder place) {
         long prefix = prefix(hash);
-        int found = search(prefix, writesThrough(place)) - 1;
-        return found >= 0 ? entryWith(prefix, found) : null;
+        int through = writesThrough(place);
+        return through > 0 ? write(prefix, entries.floor(prefix + through - 1)) : null;
     }
 
     void addTo(HashFilter filter) {
-        for (long entry : entries) {
+        for (long entry : entries.toArray()) {
             filter.add(entry >>> ORDINAL_BITS);
         }
     }
@@ -135,24 +137,9 @@ final class TailSegment {
         return keptBits(hash) << ORDINAL_BITS;
     }
 
-    /** The index of the first entry that is not below this hash and ordinal. */
-    private int search(long prefix, int ordinal) {
-        int bucket = (int) (prefix >>> bucketShift);
-        int low = bucketStarts[bucket];
-        int high = bucketStarts[bucket + 1];
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (entries[middle] - prefix < ordinal) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
-    }
-
-    private @Nullable TailEntry entryWith(long prefix, int index) {
-        long ordinal = entries[index] - prefix;
+    /** Null unless the entry has this hash. */
+    private @Nullable TailEntry write(long prefix, long entry) {
+        long ordinal = entry - prefix;
         if (ordinal < 0 || ordinal >= MAX_KEYS) {
             return null;
         }
@@ -168,7 +155,7 @@ final class TailSegment {
             return 0;
         }
         if (place.compareTo(last) >= 0) {
-            return entries.length;
+            return size();
         }
         int low = 0;
         int high = spans.size() - 1;

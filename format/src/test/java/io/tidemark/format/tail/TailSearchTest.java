@@ -12,8 +12,10 @@ import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailSearchTest {
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -39,10 +43,11 @@ class TailSearchTest {
         scheduler.close();
     }
 
-    @Test
-    void aRollingTailFindsTheSameWritesAsAModel() {
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 1_000_000})
+    void aRollingTailFindsTheSameWritesAsAModel(long heapKeys) {
         Random random = new Random(1);
-        RollingTail rolling = new RollingTail(loader, scheduler);
+        RollingTail rolling = rolling(heapKeys, Scratch.IN_HEAP);
         for (long instant = 1; instant <= 200; instant++) {
             for (int part = 0; part < 1 + instant % 2; part++) {
                 write(
@@ -54,18 +59,41 @@ class TailSearchTest {
             }
             long settled = instant / 50 * 40;
             long through = random.nextLong(settled, instant + 1);
-            TailIndex tail = rolling.covering(
-                    settled,
-                    through,
-                    (after, end) -> parts.stream()
-                            .filter(part -> part.instant() > after && part.instant() <= end)
-                            .toList());
+            TailIndex tail = rolling.covering(settled, through, this::between);
             for (int probe = 0; probe < 50; probe++) {
                 WriteOrder after = new WriteOrder(
                         random.nextLong(settled + 1, instant + 2), random.nextInt(2), random.nextInt(700));
                 check(probe == 0 ? tail.withFilter() : tail, randomKey(random), after, through);
             }
         }
+    }
+
+    @Test
+    void aSpilledTailLeavesTheHeapAndIsReadAgainIfTheDiskChangesIt() {
+        write(1, 0, IntStream.range(0, 5_000).mapToObj(i -> "k" + i).toList());
+        List<byte[]> disk = new ArrayList<>();
+        RollingTail rolling = rolling(100, bytes -> {
+            disk.add(bytes);
+            return Scratch.IN_HEAP.keep(bytes);
+        });
+        TailIndex spilled = rolling.covering(0, 1, this::between);
+        assertThat(spilled.memoryBytes()).isLessThan(1_000);
+        check(spilled, "k7", WriteOrder.endOf(0), 1);
+
+        Arrays.fill(disk.get(0), (byte) 0);
+
+        assertThatThrownBy(() -> check(spilled, "k7", WriteOrder.endOf(0), 1)).hasMessageContaining("Try again");
+        check(rolling.covering(0, 1, this::between), "k7", WriteOrder.endOf(0), 1);
+    }
+
+    @Test
+    void aTailStaysInTheHeapIfTheDiskIsFull() {
+        write(1, 0, List.of("a", "b"));
+        RollingTail rolling = rolling(1, bytes -> {
+            throw new IOException("No space left on device");
+        });
+
+        check(rolling.covering(0, 1, this::between), "b", WriteOrder.endOf(0), 1);
     }
 
     @Test
@@ -112,6 +140,16 @@ class TailSearchTest {
                     .isInstanceOf(DamagedObjectException.class)
                     .hasMessageContaining("changed-" + i);
         }
+    }
+
+    private RollingTail rolling(long heapKeys, Scratch scratch) {
+        return new RollingTail(loader, new TailBudget(heapKeys, scratch, scheduler), scheduler);
+    }
+
+    private List<PartKeys> between(long after, long through) {
+        return parts.stream()
+                .filter(part -> part.instant() > after && part.instant() <= through)
+                .toList();
     }
 
     private void check(TailIndex tail, String text, WriteOrder after, long through) {

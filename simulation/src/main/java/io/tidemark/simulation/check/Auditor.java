@@ -11,6 +11,7 @@ import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.ReadOptions;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.read.TableSource;
+import io.tidemark.format.tail.Scratch;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.TableModel;
@@ -58,7 +59,8 @@ final class Auditor implements TableSource {
                         none,
                         new CompositeMeterRegistry(),
                         Settings.DEFAULT),
-                this);
+                this,
+                Scratch.IN_HEAP);
     }
 
     /** Checks what the record could have changed, at the latest instant or at a random retained one. */

@@ -47,6 +47,7 @@ public final class RandomRun {
         values.put("small_run_rows", dice.among("2", "16", "64"));
         values.put("settle_keys", dice.among("6", "30", "100000"));
         values.put("settle_rows_per_key", dice.among("1", "1", "1000"));
+        values.put("tail_heap_keys", dice.among("1", "12", "100000"));
         values.put("file_rows", dice.among("24", "80", "1000"));
         return Settings.DEFAULT.with(values);
     }
