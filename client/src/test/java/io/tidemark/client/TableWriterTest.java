@@ -9,10 +9,13 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +53,21 @@ class TableWriterTest {
             throw ErrorCode.UNAVAILABLE.error("The store is away");
         };
         assertThatThrownBy(() -> prepare(failing, 1)).hasMessage("The store is away");
+    }
+
+    @Test
+    void aWriterMayReuseTheListsAndMapsOfItsRows() {
+        Schema nested = Schemas.create(List.of(new ColumnDefinition("tags", "map<string,list<int>>", true)), List.of());
+        List<Integer> reused = new ArrayList<>(List.of(0));
+        Iterator<Object[]> input = Stream.of(1, 2)
+                .map(n -> {
+                    reused.set(0, n);
+                    return new Object[] {Map.of("a", reused)};
+                })
+                .iterator();
+        Uploader both = (kind, rows) -> rows.next()[0] + " " + rows.next()[0];
+        assertThat(new TableWriter(null, nested, both, scheduler).prepareAll(PartKind.ROWS, input))
+                .containsExactly("{a=[1]} {a=[2]}");
     }
 
     private List<String> prepare(Uploader uploader, long rows) {

@@ -7,7 +7,4 @@ import picocli.CommandLine.Command;
         name = "cluster",
         description = "Start and stop a cluster of processes on this machine.",
         subcommands = {UpCommand.class, StatusCommand.class, DownCommand.class})
-public final class ClusterCommand {
-    static final String DEFAULT_DIR = "${env:TIDEMARK_DIR:-.tidemark}";
-    static final String DIR_HELP = "The cluster's folder. Default: $TIDEMARK_DIR, or else ./.tidemark.";
-}
+public final class ClusterCommand {}

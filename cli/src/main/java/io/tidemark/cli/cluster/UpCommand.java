@@ -11,10 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
@@ -26,12 +24,7 @@ import picocli.CommandLine.Spec;
             "  tidemark cluster up --dir /tmp/try --servers 3 --workers 4 --store s3://lake/tidemark",
             "  tidemark cluster up --server-cpus 0-3 --worker-cpus 4-11 -- --set upkeep_millis=5000"
         })
-final class UpCommand implements Runnable {
-    @Spec
-    private CommandSpec spec;
-
-    @Option(names = "--dir", defaultValue = ClusterCommand.DEFAULT_DIR, description = ClusterCommand.DIR_HELP)
-    private Path dir;
+final class UpCommand extends ClusterAction {
 
     @Option(names = "--servers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int servers = 1;
@@ -79,7 +72,7 @@ final class UpCommand implements Runnable {
     private List<String> nodeArguments = new ArrayList<>();
 
     @Override
-    public void run() {
+    void run(Path dir, PrintWriter out) {
         ClusterOptions.Builder options = ClusterOptions.builder(dir)
                 .servers(servers)
                 .workers(workers)
@@ -95,10 +88,10 @@ final class UpCommand implements Runnable {
         workerHeapMib.ifPresent(options::workerHeapMib);
         slots.ifPresent(options::slots);
         workerNice.ifPresent(options::workerNice);
-        print(LocalCluster.up(options.build()), spec.commandLine().getOut());
+        print(LocalCluster.up(options.build()), dir, out);
     }
 
-    private void print(LocalCluster cluster, PrintWriter out) {
+    private void print(LocalCluster cluster, Path dir, PrintWriter out) {
         if (json) {
             out.println(Json.MAPPER.<JsonNode>valueToTree(Map.of("nodes", cluster.nodes())));
             return;

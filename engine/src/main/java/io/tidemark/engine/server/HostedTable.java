@@ -16,19 +16,14 @@ import io.tidemark.engine.read.Surveyors;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.read.TableSource;
 import io.tidemark.engine.rpc.Message;
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +33,13 @@ final class HostedTable implements TableSource {
     private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final Duration FIRST_PURGE_PAUSE = Duration.ofSeconds(10);
-    private static final int MOST_DOUBLINGS = 13;
 
     private final Host host;
     private final Scheduler scheduler;
     private final String id;
     private final Timeline timeline;
     private final Succession succession;
+    private final Remains remains;
     private volatile TableReader reader;
     private final AtomicBoolean started = new AtomicBoolean();
 
@@ -55,35 +49,28 @@ final class HostedTable implements TableSource {
         this.id = id;
         this.timeline = new Timeline(new TableLog(host.node().store(), id), scheduler);
         this.succession = new Succession(host, timeline);
+        this.remains = new Remains(host.node().store(), timeline);
         this.reader = new TableReader(host.node(), this, host.scratch());
     }
 
     HostedTable started() {
         if (started.compareAndSet(false, true)) {
-            AtomicInteger purges = new AtomicInteger();
             host.lifetime()
                     .repeatWhile(
-                            () -> purges.get() == 0,
-                            "Warming table " + id,
-                            WARMING_INTERVAL,
-                            () -> reader().keepWarm());
+                            remains::untouched, "Warming table " + id, WARMING_INTERVAL, () -> reader().keepWarm());
             host.lifetime()
-                    .repeatWhile(
-                            () -> purges.get() <= MOST_DOUBLINGS,
-                            "Following table " + id,
-                            Succession.PING_INTERVAL,
-                            () -> {
-                                if (timeline.known().state().header().dropped()) {
-                                    purge();
-                                    // Writers and workers that have not heard of the drop may still add objects.
-                                    host.lifetime()
-                                            .pause(FIRST_PURGE_PAUSE.multipliedBy(1L << purges.getAndIncrement()));
-                                } else {
-                                    succession.watch();
-                                }
-                            });
+                    .repeatWhile(remains::mayGrow, "Following table " + id, Succession.PING_INTERVAL, this::follow);
         }
         return this;
+    }
+
+    private void follow() {
+        if (timeline.known().state().header().dropped()) {
+            purge();
+            host.lifetime().pause(remains.nextPause());
+        } else {
+            succession.watch();
+        }
     }
 
     Timeline timeline() {
@@ -174,23 +161,12 @@ final class HostedTable implements TableSource {
         }
     }
 
-    /** Deletes a dropped table's objects. Dropping is final, so any server may do this, and more than once. */
+    /** Lets go of a dropped table, and deletes its objects. */
     void purge() {
         succession.resign();
-        Head head = timeline.forgetDroppedContents();
         // The old reader holds the tail.
         reader = new TableReader(host.node(), this, host.scratch());
-        ObjectStore store = host.node().store();
-        if (!head.state().header().keepsFiles()) {
-            for (String folder :
-                    List.of(head.state().paths().root(), head.state().paths().incoming())) {
-                store.delete(store.list(folder, Integer.MAX_VALUE).stream()
-                        .map(ObjectInfo::location)
-                        .toList());
-            }
-        }
-        timeline.log().writeCheckpoint(head);
-        timeline.log().trimThrough(head.slot());
+        remains.delete();
     }
 
     private long attempt(Command command, BooleanSupplier inTime) {
