@@ -4,9 +4,12 @@ import io.tidemark.core.ErrorCode;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** The rules for the two kinds of location: keys of the store's own objects, and URIs of files taken in place. */
 public final class Locations {
+    private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//(localhost)?(?=/))?");
+
     private Locations() {}
 
     public static boolean isFileUri(String location) {
@@ -55,11 +58,13 @@ public final class Locations {
         try {
             String path = uri;
             if (isFileUri(uri)) {
-                path = uri.replaceFirst("^file:(//(localhost)?(?=/))?", "");
+                path = FILE_SCHEME.matcher(uri).replaceFirst("");
                 if (path.startsWith("//") && !uri.startsWith("file:///")) {
                     throw new IllegalArgumentException("it names a host");
                 }
-                path = URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8);
+                if (path.contains("%")) {
+                    path = URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8);
+                }
             }
             if (!path.startsWith("/")) {
                 throw new IllegalArgumentException("it is not absolute");

@@ -66,6 +66,7 @@ final class LocalSetup implements AutoCloseable {
         Optional.ofNullable(options.serverCpus).ifPresent(builder::serverCpus);
         Optional.ofNullable(options.serverHeapMib).ifPresent(builder::serverHeapMib);
         Optional.ofNullable(options.workerHeapMib).ifPresent(builder::workerHeapMib);
+        Optional.ofNullable(options.slots).ifPresent(builder::slots);
         return builder;
     }
 

@@ -61,7 +61,11 @@ public final class RigOptions {
     @Nullable
     Long workerHeapMib;
 
-    @Option(names = "--node-arg", description = "Passed to every node, as in --node-arg=--slots=2.")
+    @Option(names = "--slots", description = "Tasks that each worker runs at once. Default: as for cluster up.")
+    @Nullable
+    Integer slots;
+
+    @Option(names = "--node-arg", description = "Passed to every node, as in --node-arg=--cache-mib=64.")
     List<String> nodeArguments = List.of();
 
     @Option(names = "--server-jvm", description = "An option for the servers' JVMs.")

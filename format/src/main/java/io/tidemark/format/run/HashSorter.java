@@ -44,7 +44,8 @@ final class HashSorter implements EntrySorter {
     public void reserve(int count, KeyBatch like) {
         // Half-full partitions sort faster, since they and their copy both fit the cache.
         usePartitions(Math.max(0, RecordSort.width(Math.max(0, count - 1)) + 1 - SPARE_BITS));
-        int share = count >> partitionBits;
+        // Of several partitions each gets the most that one can need, so that pieces of all sizes fit the same arrays.
+        int share = partitionBits == 0 ? count : 1 << (SPARE_BITS - 1);
         for (int partition = 0; partition < sizes.length; partition++) {
             if (partitions[partition].length < share || partitions[partition].length > 2 * share + BATCH) {
                 partitions[partition] = new long[share + share / 16];

@@ -90,11 +90,13 @@ final class KeySorter implements EntrySorter {
     @Override
     public void drainTo(BlockEncoder encoder) {
         sort.sort(keyBytes, keyOffsets, keys);
+        SortedEncoder sorted = (SortedEncoder) encoder;
         if (entries == 0) {
-            drainRows((SortedEncoder) encoder);
+            drainRows(sorted);
         } else {
-            drainBlocks((SortedEncoder) encoder);
+            drainBlocks(sorted);
         }
+        sorted.releaseSource();
         keys = 0;
         entries = 0;
     }

@@ -6,14 +6,17 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Fetches the key columns of the next files while the present one is decoded, within a budget of memory. */
 final class ReadAhead {
     private static final long BUDGET_BYTES = 32 << 20;
-    private static final int MAX_FILES = 16;
+    private static final int MAX_BATCHES = 16;
+    private static final long BATCH_BYTES = BUDGET_BYTES / MAX_BATCHES;
     // A column's size is not known until its footer is read. One that is larger than this is not read ahead.
     private static final long ALLOWED_BYTES_PER_ROW = 64;
     private static final long ALLOWED_BYTES_PER_FILE = 64 << 10;
@@ -22,30 +25,65 @@ final class ReadAhead {
     private final ParquetFiles parquet;
     private final List<Column> columns;
     private final List<ParquetSource> files;
-    private final Deque<CompletableFuture<KeyScan>> ahead = new ArrayDeque<>();
+    private final int mostFilesInBatch;
+    private final Deque<Batch> ahead = new ArrayDeque<>();
+    private Iterator<KeyScan> opened = Collections.emptyIterator();
     private long aheadBytes;
-    private int next;
+    private int started;
+
+    /** Consecutive files that one thread opens. */
+    private record Batch(CompletableFuture<List<KeyScan>> scans, long allowance) {}
 
     ReadAhead(Scheduler scheduler, ParquetFiles parquet, List<Column> columns, List<ParquetSource> files) {
         this.scheduler = scheduler;
         this.parquet = parquet;
         this.columns = columns;
         this.files = files;
+        this.mostFilesInBatch = Math.max(1, files.size() / MAX_BATCHES);
     }
 
     KeyScan next() {
-        ParquetSource file = files.get(next++);
-        CompletableFuture<KeyScan> started = ahead.poll();
-        aheadBytes -= started == null ? 0 : allowance(file);
-        while (ahead.size() < MAX_FILES && next + ahead.size() < files.size()) {
-            ParquetSource later = files.get(next + ahead.size());
-            if (aheadBytes + allowance(later) > BUDGET_BYTES) {
-                break;
-            }
-            aheadBytes += allowance(later);
-            ahead.add(scheduler.fork(() -> open(later)));
+        if (!opened.hasNext()) {
+            opened = nextBatch().iterator();
         }
-        return started == null ? open(file) : scheduler.await(started);
+        return opened.next();
+    }
+
+    private List<KeyScan> nextBatch() {
+        Batch batch = ahead.poll();
+        if (batch == null) {
+            ParquetSource file = files.get(started++);
+            startBatches();
+            return List.of(open(file));
+        }
+        aheadBytes -= batch.allowance();
+        startBatches();
+        return scheduler.await(batch.scans());
+    }
+
+    private void startBatches() {
+        while (ahead.size() < MAX_BATCHES && started < files.size()) {
+            List<ParquetSource> batch = batchFrom(started);
+            long allowance = batch.stream().mapToLong(ReadAhead::allowance).sum();
+            if (aheadBytes + allowance > BUDGET_BYTES) {
+                return;
+            }
+            aheadBytes += allowance;
+            started += batch.size();
+            ahead.add(new Batch(
+                    scheduler.fork(() -> batch.stream().map(this::open).toList()), allowance));
+        }
+    }
+
+    /** Tiny files go together, since handing one to another thread costs more than reading it from a folder. */
+    private List<ParquetSource> batchFrom(int first) {
+        int end = first + 1;
+        long bytes = allowance(files.get(first));
+        while (end < Math.min(files.size(), first + mostFilesInBatch)
+                && bytes + allowance(files.get(end)) <= BATCH_BYTES) {
+            bytes += allowance(files.get(end++));
+        }
+        return files.subList(first, end);
     }
 
     private KeyScan open(ParquetSource file) {

@@ -25,7 +25,10 @@ final class SortedEncoder implements BlockEncoder {
     private final int blockEntries;
     private final boolean compress;
 
-    private byte[] key = {};
+    // The present key is read where the caller has it, since a copy would stall the comparison that follows.
+    private byte[] keySource = {};
+    private int keyStart;
+    private byte[] ownKey = {};
     private int keyLength = -1;
     private int previousOrdinal;
 
@@ -48,27 +51,49 @@ final class SortedEncoder implements BlockEncoder {
         this.compress = compress;
     }
 
-    /** Sets the key of the ordinals that follow, of which there must be at least one. Takes {@link PaddedBytes}. */
+    /**
+     * Sets the key of the ordinals that follow, of which there must be at least one. Takes {@link PaddedBytes}, which
+     * must stay as they are until {@link #releaseSource}.
+     */
     void key(byte[] source, int start, int end) {
         int length = end - start;
         boolean firstEver = keyLength < 0;
-        int shared = firstEver ? 0 : PaddedBytes.shared(key, 0, source, start, Math.min(length, keyLength));
+        int shared =
+                firstEver ? 0 : PaddedBytes.shared(keySource, keyStart, source, start, Math.min(length, keyLength));
         if (shared == length && length == keyLength) {
             return;
         }
         if (size == blockEntries || keyBytes + length > MAX_KEY_BYTES_PER_BLOCK) {
             flush();
         }
-        if (key.length < length + PaddedBytes.PADDING) {
-            key = new byte[2 * length + PaddedBytes.PADDING];
+        // Storing a reference costs the collector's barrier.
+        if (keySource != source) {
+            keySource = source;
         }
-        PaddedBytes.copy(source, start, key, 0, length);
+        keyStart = start;
         keyLength = length;
         if (size == 0) {
-            floor = new Cut(Arrays.copyOf(key, firstEver ? length : shared + 1), 0);
+            floor = cutAtKey(firstEver ? length : shared + 1, 0);
             shared = 0;
         }
-        storeKey(source, start, shared);
+        storeKey(shared);
+    }
+
+    /** Copies the present key, so that the caller may reuse the bytes that it came from. */
+    void releaseSource() {
+        if (keyLength < 0 || keySource == ownKey) {
+            return;
+        }
+        if (ownKey.length < keyLength + PaddedBytes.PADDING) {
+            ownKey = new byte[2 * keyLength + PaddedBytes.PADDING];
+        }
+        System.arraycopy(keySource, keyStart, ownKey, 0, keyLength);
+        keySource = ownKey;
+        keyStart = 0;
+    }
+
+    private Cut cutAtKey(int length, int ordinal) {
+        return new Cut(Arrays.copyOfRange(keySource, keyStart, keyStart + length), ordinal);
     }
 
     void add(int[] ordinals, int from, int to) {
@@ -84,8 +109,8 @@ final class SortedEncoder implements BlockEncoder {
         for (int next = from; next < to; ) {
             if (size == blockEntries) {
                 flush();
-                floor = new Cut(Arrays.copyOf(key, keyLength), ordinals[next]);
-                storeKey(key, 0, 0);
+                floor = cutAtKey(keyLength, ordinals[next]);
+                storeKey(0);
             }
             int taken = Math.min(to - next, blockEntries - size);
             if (gaps.length < size + taken) {
@@ -102,7 +127,7 @@ final class SortedEncoder implements BlockEncoder {
         }
     }
 
-    private void storeKey(byte[] source, int start, int shared) {
+    private void storeKey(int shared) {
         int suffix = keyLength - shared;
         if (keys == sharedLengths.length) {
             sharedLengths = Arrays.copyOf(sharedLengths, 2 * keys + 4);
@@ -112,7 +137,7 @@ final class SortedEncoder implements BlockEncoder {
         if (suffixes.length < suffixBytes + suffix + PaddedBytes.PADDING) {
             suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + PaddedBytes.PADDING);
         }
-        PaddedBytes.copy(source, start + shared, suffixes, suffixBytes, suffix);
+        PaddedBytes.copy(keySource, keyStart + shared, suffixes, suffixBytes, suffix);
         sharedLengths[keys] = shared;
         suffixLengths[keys] = suffix;
         firstEntries[keys++] = size;
@@ -145,8 +170,7 @@ final class SortedEncoder implements BlockEncoder {
         at = Bits.writeStream(entriesLessOne, 0, keys, bytes, at);
         at = writeSuffixes(Bits.writeStream(gaps, 0, size, bytes, at));
         Arrays.fill(bytes, at, at + PaddedBytes.PADDING, (byte) 0);
-        sink.accept(
-                bytes, at + PaddedBytes.PADDING, size, floor, new Cut(Arrays.copyOf(key, keyLength), previousOrdinal));
+        sink.accept(bytes, at + PaddedBytes.PADDING, size, floor, cutAtKey(keyLength, previousOrdinal));
         size = 0;
         keys = 0;
         keyBytes = 0;

@@ -13,6 +13,9 @@ public final class PaddedBytes {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final VarHandle NATIVE_WORDS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     private PaddedBytes() {}
 
     static long word(byte[] bytes, int at) {
@@ -20,14 +23,24 @@ public final class PaddedBytes {
     }
 
     public static void copy(byte[] source, int from, byte[] target, int at, int length) {
-        if (length > PADDING) {
+        if (length > 3 * PADDING) {
             System.arraycopy(source, from, target, at, length);
             return;
         }
-        long first = word(source, from);
-        long second = word(source, from + Long.BYTES);
-        WORDS.set(target, at, first);
-        WORDS.set(target, at + Long.BYTES, second);
+        copyTwoWords(source, from, target, at);
+        if (length > PADDING) {
+            copyTwoWords(source, from + PADDING, target, at + PADDING);
+            if (length > 2 * PADDING) {
+                copyTwoWords(source, from + 2 * PADDING, target, at + 2 * PADDING);
+            }
+        }
+    }
+
+    private static void copyTwoWords(byte[] source, int from, byte[] target, int at) {
+        long first = (long) NATIVE_WORDS.get(source, from);
+        long second = (long) NATIVE_WORDS.get(source, from + Long.BYTES);
+        NATIVE_WORDS.set(target, at, first);
+        NATIVE_WORDS.set(target, at + Long.BYTES, second);
     }
 
     /** How many leading bytes are equal, up to the limit. */
