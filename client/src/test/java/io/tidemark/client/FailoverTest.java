@@ -128,6 +128,15 @@ class FailoverTest {
         assertThat(server.seen).containsExactly("table-1:1", "table-1:2");
     }
 
+    @Test
+    void aVeryLongTextIsNotTakenForACutReply() throws IOException {
+        String text = "x".repeat(21_000_000);
+        String whole = ROWS_START.replace("long", "string") + "{\"a\":\"" + text + "\"}],\"stats\":{}}";
+        assertThat((String)
+                        table(server(reply(200, whole)).url()).scan().toList().getFirst()[0])
+                .hasSameSizeAs(text);
+    }
+
     private CommitOutcome commit(HttpHandler... steps) throws IOException {
         return table(server(steps).url()).commit("r1", List.of("p"));
     }

@@ -287,6 +287,20 @@ class TablesTest {
         assertThat(table.get(read + "&after=" + next).column("id")).containsExactly("b");
     }
 
+    @Test
+    void oneLostFileDoesNotKeepTheOthersFromCompaction() throws IOException {
+        Api table = first.createTable("holed", "", "n long");
+        table.write("n\n0\n");
+        String id = table.get("").ok().get("id").asText();
+        Path lost = cluster.objects("tables/" + id + "/uploads/.*parquet").getFirst();
+        table.write("n\n1\n");
+        table.write("n\n2\n");
+        Files.delete(lost);
+        assertThat(table.post("/compact", "").fails(500, "damaged")).contains(lost.getFileName().toString());
+        table.post("/compact", "").ok();
+        assertThat(table.get("").ok().get("files").asInt()).isEqualTo(2);
+    }
+
     private static Api seeing(Api table) {
         JsonNode now = table.get("").ok();
         return table.with("Tidemark-Seen", now.get("id").asText() + ":" + now.get("instant"));

@@ -1,5 +1,9 @@
 package io.tidemark.engine.job;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
@@ -25,6 +29,8 @@ final class Compaction {
     private static final int BACKGROUND_TASKS_PER_SLOT = 16;
 
     private final Term term;
+ // These are compacted alone, or every round would fail on them and leave their neighbours as they are.
+ private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
 
     Compaction(Term term) {
         this.term = term;
@@ -54,7 +60,10 @@ final class Compaction {
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));
-        }
+ } catch (DamagedObjectException damage) {
+ unreadable.add(damage.location());
+ throw damage;
+ }
     }
 
     private List<List<DataFile>> choose(TableState state, Effort effort) {
@@ -63,12 +72,19 @@ final class Compaction {
                 .collect(Collectors.groupingBy(
                         file -> state.schema().keyed() ? file.settledThrough() : 0, TreeMap::new, Collectors.toList()));
         return bySettledInstant.values().stream()
-                .flatMap(files -> Groups.packed(files, file -> Math.max(share(file), 1.0 / MOST_INPUTS)).stream())
+                .flatMap(this::groups)
                 .filter(group -> group.size() > 1 || wasteful(group.getFirst(), effort))
                 .toList();
     }
 
-    /** An output that is not settled past an input's own commit would be superseded by that commit's keys. */
+    private Stream<List<DataFile>> groups(List<DataFile> files) {
+ Map<Boolean, List<DataFile>> byDoubt = files.stream().collect(Collectors.groupingBy(file -> unreadable.contains(file.source().location())));
+ return Stream.concat(
+ Groups.packed(byDoubt.getOrDefault(false, List.of()), file -> Math.max(share(file), 1.0 / MOST_INPUTS)).stream(),
+ byDoubt.getOrDefault(true, List.of()).stream().map(List::of));
+ }
+
+ /** An output that is not settled past an input's own commit would be superseded by that commit's keys. */
     private static boolean settled(TableState state, DataFile file) {
         Tail tail = state.tail();
         return file.settledThrough() >= tail.settledThrough()

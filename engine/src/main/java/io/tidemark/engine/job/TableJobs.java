@@ -14,14 +14,16 @@ public final class TableJobs {
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     private final Term term;
-    private final Cleanup cleanup;
+    private final Compaction compaction;
+ private final Cleanup cleanup;
     private final Checkpoints checkpoints;
     private final Rounds compactRounds;
     private final Rounds cleanRounds;
 
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
         this.term = term;
-        this.cleanup = new Cleanup(term, indexes);
+        this.compaction = new Compaction(term);
+ this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
         this.compactRounds = new Rounds(term);
         this.cleanRounds = new Rounds(term);
@@ -53,7 +55,7 @@ public final class TableJobs {
     public void compact(Effort effort) {
         compactRounds.run(() -> {
             new Settling(term).catchUp(effort);
-            new Compaction(term).round(effort);
+            compaction.round(effort);
         });
     }
 
