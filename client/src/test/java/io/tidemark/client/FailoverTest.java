@@ -133,7 +133,7 @@ class FailoverTest {
         String text = "x".repeat(21_000_000);
         String whole = ROWS_START.replace("long", "string") + "{\"a\":\"" + text + "\"}],\"stats\":{}}";
         assertThat((String)
-                        table(server(reply(200, whole)).url()).scan().toList().getFirst()[0])
+                        table(server(reply(200, whole)).url()).scan().toList().get(0)[0])
                 .hasSameSizeAs(text);
     }
 

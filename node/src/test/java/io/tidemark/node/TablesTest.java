@@ -296,7 +296,8 @@ class TablesTest {
         table.write("n\n1\n");
         table.write("n\n2\n");
         Files.delete(lost);
-        assertThat(table.post("/compact", "").fails(500, "damaged")).contains(lost.getFileName().toString());
+        assertThat(table.post("/compact", "").fails(500, "damaged"))
+                .contains(lost.getFileName().toString());
         table.post("/compact", "").ok();
         assertThat(table.get("").ok().get("files").asInt()).isEqualTo(2);
     }

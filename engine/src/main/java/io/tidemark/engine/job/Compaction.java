@@ -1,8 +1,5 @@
 package io.tidemark.engine.job;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.dispatch.Lane;
@@ -17,9 +14,12 @@ import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Joins small files and rewrites those with many dead rows. It takes only settled files, so it never reads the tail. */
 final class Compaction {
@@ -29,8 +29,8 @@ final class Compaction {
     private static final int BACKGROUND_TASKS_PER_SLOT = 16;
 
     private final Term term;
- // These are compacted alone, or every round would fail on them and leave their neighbours as they are.
- private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+    // These are compacted alone, or every round would fail on them and leave their neighbours as they are.
+    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
 
     Compaction(Term term) {
         this.term = term;
@@ -60,10 +60,10 @@ final class Compaction {
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));
- } catch (DamagedObjectException damage) {
- unreadable.add(damage.location());
- throw damage;
- }
+        } catch (DamagedObjectException damage) {
+            unreadable.add(damage.location());
+            throw damage;
+        }
     }
 
     private List<List<DataFile>> choose(TableState state, Effort effort) {
@@ -78,13 +78,16 @@ final class Compaction {
     }
 
     private Stream<List<DataFile>> groups(List<DataFile> files) {
- Map<Boolean, List<DataFile>> byDoubt = files.stream().collect(Collectors.groupingBy(file -> unreadable.contains(file.source().location())));
- return Stream.concat(
- Groups.packed(byDoubt.getOrDefault(false, List.of()), file -> Math.max(share(file), 1.0 / MOST_INPUTS)).stream(),
- byDoubt.getOrDefault(true, List.of()).stream().map(List::of));
- }
+        Map<Boolean, List<DataFile>> byDoubt = files.stream()
+                .collect(Collectors.groupingBy(
+                        file -> unreadable.contains(file.source().location())));
+        return Stream.concat(
+                Groups.packed(byDoubt.getOrDefault(false, List.of()), file -> Math.max(share(file), 1.0 / MOST_INPUTS))
+                        .stream(),
+                byDoubt.getOrDefault(true, List.of()).stream().map(List::of));
+    }
 
- /** An output that is not settled past an input's own commit would be superseded by that commit's keys. */
+    /** An output that is not settled past an input's own commit would be superseded by that commit's keys. */
     private static boolean settled(TableState state, DataFile file) {
         Tail tail = state.tail();
         return file.settledThrough() >= tail.settledThrough()

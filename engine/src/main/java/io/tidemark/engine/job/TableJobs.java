@@ -15,7 +15,7 @@ public final class TableJobs {
 
     private final Term term;
     private final Compaction compaction;
- private final Cleanup cleanup;
+    private final Cleanup cleanup;
     private final Checkpoints checkpoints;
     private final Rounds compactRounds;
     private final Rounds cleanRounds;
@@ -23,7 +23,7 @@ public final class TableJobs {
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
         this.term = term;
         this.compaction = new Compaction(term);
- this.cleanup = new Cleanup(term, indexes);
+        this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
         this.compactRounds = new Rounds(term);
         this.cleanRounds = new Rounds(term);
