@@ -29,4 +29,5 @@ copy, and was refused. Creating a table, and Iceberg's drop by name, have nothin
 
 The history check moved clocks, and a takeover by a slower one put later commits before an `at_time` that had already been
 answered. Stamping each record with at least the last one's time would let one clock that is a year ahead stop cleanup, and
-so erasure, for a year. The stamps stay as they are and cleanup uses them. Reads by time and the timeline take their running maximum.
+so erasure, for a year. So an event holds the running maximum, which users see, and how far its own clock was behind, which cleanup subtracts.
+Taking the maximum at read time was not enough: it was lost when the event that had set it expired.

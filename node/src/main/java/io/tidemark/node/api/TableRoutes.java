@@ -73,7 +73,7 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
     }
 
     private Object timeline(Exchange exchange) {
-        List<ObjectNode> latestFirst = state(exchange).events().reversed().stream()
+        List<ObjectNode> latestFirst = state(exchange).history().descendingMap().values().stream()
                 .limit(exchange.queryInteger("limit").orElse(DEFAULT_EVENTS))
                 .map(Views::event)
                 .toList();

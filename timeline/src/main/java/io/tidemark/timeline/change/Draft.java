@@ -59,7 +59,10 @@ public final class Draft {
     }
 
     void note(Event.Kind kind, String detail, int fileCount, long rows) {
-        history = history.plus(instant, new Event(instant, timeMillis, kind, detail, fileCount, rows));
+        long time = history.isEmpty()
+                ? timeMillis
+                : Math.max(timeMillis, history.lastEntry().getValue().timeMillis());
+        history = history.plus(instant, new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis));
     }
 
     void noteWrite(SnapshotTerms terms) {

@@ -1,7 +1,21 @@
 package io.tidemark.timeline.state;
 
-/** A record that users can see. Background bookkeeping takes instants too, but leaves no event. */
-public record Event(long instant, long timeMillis, Kind kind, String detail, int files, long rows) {
+import com.fasterxml.jackson.annotation.JsonInclude;
+
+/**
+ * A record that users can see. Background bookkeeping takes instants too, but leaves no event.
+ *
+ * @param timeMillis never before an earlier event's
+ * @param behindMillis how far its sequencer's clock was behind that time. Not stored when 0.
+ */
+public record Event(
+        long instant,
+        long timeMillis,
+        Kind kind,
+        String detail,
+        int files,
+        long rows,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis) {
     public enum Kind {
         CREATE,
         COMMIT,
@@ -13,11 +27,5 @@ public record Event(long instant, long timeMillis, Kind kind, String detail, int
         FAIL,
         DROP_INDEX,
         FENCE
-    }
-
-    Event notBefore(Event earlier) {
-        return timeMillis >= earlier.timeMillis
-                ? this
-                : new Event(instant, earlier.timeMillis, kind, detail, files, rows);
     }
 }

@@ -4,10 +4,10 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Schema;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -158,25 +158,19 @@ public record TableState(
         }
     }
 
-    /** The retained events as users see them. A sequencer's clock may be behind an earlier one's, but times never go back. */
-    public List<Event> events() {
-        List<Event> events = new ArrayList<>(history.size());
-        history.values().forEach(event -> events.add(events.isEmpty() ? event : event.notBefore(events.getLast())));
-        return events;
-    }
-
-    /** The instant of the last of the {@link #events} at or before a time. */
+    /** The instant of the last event at or before a time. */
     public OptionalLong instantAt(long timeMillis) {
-        return history.values().stream()
-                .takeWhile(event -> event.timeMillis() <= timeMillis)
-                .mapToLong(Event::instant)
-                .max();
+        return lastEvent(event -> event.timeMillis() <= timeMillis);
     }
 
     /** The last event that its own sequencer stamped at or before a time, so one clock far ahead cannot hold up cleanup. */
     public OptionalLong lastStampedBy(long timeMillis) {
+        return lastEvent(event -> event.timeMillis() - event.behindMillis() <= timeMillis);
+    }
+
+    private OptionalLong lastEvent(Predicate<Event> wanted) {
         for (Event event : history.descendingMap().values()) {
-            if (event.timeMillis() <= timeMillis) {
+            if (wanted.test(event)) {
                 return OptionalLong.of(event.instant());
             }
         }

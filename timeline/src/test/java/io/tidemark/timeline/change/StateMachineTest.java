@@ -156,8 +156,13 @@ class StateMachineTest {
         state = StateMachine.apply(state, commit("behind"), 20);
         assertThat(state.instantAt(30)).hasValue(2);
         assertThat(state.instantAt(50)).hasValue(4);
-        assertThat(state.events()).extracting(Event::timeMillis).containsExactly(0L, 10L, 50L, 50L);
+        assertThat(state.history().values()).extracting(Event::timeMillis).containsExactly(0L, 10L, 50L, 50L);
         assertThat(state.lastStampedBy(30)).hasValue(4);
+
+        state = StateMachine.apply(state, new Cleaned(4, 0, List.of(), List.of()), 30);
+        state = StateMachine.apply(state, commit("still behind"), 40);
+        assertThat(state.history().values()).extracting(Event::timeMillis).containsExactly(50L, 50L);
+        assertThat(state.instantAt(45)).isEmpty();
     }
 
     private long plan() {
