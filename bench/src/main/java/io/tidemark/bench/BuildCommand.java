@@ -49,6 +49,9 @@ final class BuildCommand extends ScenarioCommand {
             description = "The first idle window. Later ones are as long as the last build. Default: ${DEFAULT-VALUE}.")
     int idleSeconds = 10;
 
+    @Option(names = "--warm-seconds", description = "Untimed ingest first. Default: ${DEFAULT-VALUE}.")
+    int warmSeconds = 10;
+
     @Option(names = "--list-commits", description = "Add the start and length of every commit to the report.")
     boolean listCommits;
 
@@ -68,6 +71,7 @@ final class BuildCommand extends ScenarioCommand {
                 minCommits,
                 maxRowsPerSecond,
                 checks,
+                Duration.ofSeconds(warmSeconds),
                 Duration.ofSeconds(idleSeconds),
                 Duration.ofSeconds(readySeconds),
                 listCommits)::run;

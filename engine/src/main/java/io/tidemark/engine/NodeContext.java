@@ -40,6 +40,10 @@ public record NodeContext(
                         Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3)));
     }
 
+    public NodeContext withStore(ObjectStore other) {
+        return new NodeContext(scheduler, other, cache, transport, metrics, settings);
+    }
+
     public ParquetFiles parquet() {
         return new ParquetFiles(store, scheduler, cache);
     }

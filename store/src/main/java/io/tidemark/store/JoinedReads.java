@@ -47,6 +47,11 @@ public record JoinedReads(int maxGapBytes, int parallelism) {
         return List.of(found);
     }
 
+    /** The reads that would be made. */
+    public List<Slice> join(List<Slice> parts) {
+        return requests(parts).stream().map(Request::slice).toList();
+    }
+
     private List<Request> requests(List<Slice> parts) {
         List<Integer> order = new ArrayList<>(parts.size());
         for (int i = 0; i < parts.size(); i++) {

@@ -26,10 +26,11 @@ public record BuildScenario(
         int minCommits,
         long maxRowsPerSecond,
         int checks,
+        Duration warmUp,
         Duration firstIdleWindow,
         Duration readyWindow,
         boolean listCommits) {
-    private static final Duration WARM_UP = Duration.ofSeconds(10);
+
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
     /** The median build of one kind, and the range of all. */
@@ -68,7 +69,7 @@ public record BuildScenario(
         long origin = System.nanoTime();
         trial.startTraffic();
         if (trial.ingesting()) {
-            trial.idle(WARM_UP);
+            trial.idle(warmUp);
         }
         Duration pause = firstIdleWindow;
         List<IndexBuild.Result> builds = new ArrayList<>();
@@ -92,9 +93,12 @@ public record BuildScenario(
         }
         List<Window> ready = new ArrayList<>();
         if (readyWindow.isPositive()) {
-            drop(trial, standing);
-            standing = rounds.stream().flatMap(List::stream).toList();
-            new IndexBuild(trial, standing, 0).awaitReady();
+            List<IndexKind> all = rounds.stream().flatMap(List::stream).toList();
+            if (!standing.equals(all)) {
+                drop(trial, standing);
+                standing = all;
+                new IndexBuild(trial, standing, 0).awaitReady();
+            }
             trial.idle(SETTLE);
             ready.add(trial.idle(readyWindow));
         }

@@ -3,12 +3,18 @@ package io.tidemark.engine.command;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.pace.Load;
+import io.tidemark.engine.pace.Write;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.part.PartToken;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +33,8 @@ public record Commit(
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
     /** A bulk import is slow whatever a build does. */
     private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
+
+    private static final int USUAL_ROUNDS_IN_TAIL = 3;
 
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
@@ -82,9 +90,33 @@ public record Commit(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
-            term.board().commitTook(term.scheduler().since(startNanos));
+            term.board()
+                    .wrote(new Write(
+                            term.state().id(),
+                            storingTime().plus(term.scheduler().since(startNanos)),
+                            load(term, committed)));
         }
         return instant;
+    }
+
+    /** Parts are stored side by side. */
+    private Duration storingTime() {
+        return parts.stream()
+                .map(part -> PartToken.parse(part).storingTime())
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
+    }
+
+    /** A commit counts for more the further settling has fallen behind, until it gets the pace that it needs. */
+    private static double load(Term term, Committed committed) {
+        long bytes = committed.parts().stream()
+                .map(Part::data)
+                .filter(Objects::nonNull)
+                .mapToLong(ParquetSource::size)
+                .sum();
+        double rounds =
+                (double) term.state().tail().keyCount() / term.settings().settleKeys();
+        return Load.ofCommit(bytes) * Math.pow(2, Math.clamp(rounds - USUAL_ROUNDS_IN_TAIL, 0, 10));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidemark.engine.dispatch;
 
+import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.task.Lane;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ final class Seat {
     int slots;
     long heardNanos;
     long restUntilNanos;
+    Pace toldPace = Pace.UNLIMITED;
 
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
@@ -31,6 +34,10 @@ final class Seat {
                         .filter(lease -> (lease.ticket().group.lane == Lane.QUICK) == quick)
                         .count()
                 < (quick ? Math.max(LEAST_QUICK_TASKS, slots) : slots);
+    }
+
+    boolean needsTelling(Pace pace) {
+        return leases.values().stream().anyMatch(lease -> pace.differsNotably(toldPace, lease.ticket().group.lane));
     }
 
     boolean runs(Ticket ticket) {

@@ -2,9 +2,13 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.pace.Governor;
+import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.Write;
 import io.tidemark.engine.rpc.Failure;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
@@ -34,12 +38,14 @@ public final class TaskBoard {
     private static final int MAX_COPIES = 3;
 
     private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
+    /** The others hear of a new pace within a second anyway. */
+    private static final int MOST_TOLD_AT_ONCE = 64;
 
     private final Scheduler scheduler;
     private final Map<Lane, Deque<Ticket>> queues = new TreeMap<>();
     private final int[] running = new int[Lane.values().length];
     private final Map<String, Seat> seats = new LinkedHashMap<>();
-    private final BuildGovernor governor;
+    private final Governor governor;
     private int slots;
     private long reservedUntilNanos;
     private long nextLeaseId;
@@ -47,7 +53,7 @@ public final class TaskBoard {
     public TaskBoard(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.reservedUntilNanos = scheduler.nanoTime();
-        this.governor = new BuildGovernor(scheduler.nanoTime());
+        this.governor = new Governor(scheduler.nanoTime());
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
     }
@@ -69,13 +75,14 @@ public final class TaskBoard {
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of());
+                return new Message.Assignments(List.of(), pace());
             }
             seat.sequence = poll.sequence();
             slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
+            poll.held().forEach((lane, share) -> governor.held(lane, share, scheduler.nanoTime()));
             // A lease that the worker doesn't list was in a reply that got lost.
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))
@@ -84,13 +91,18 @@ public final class TaskBoard {
             fill(seat);
         }
         scheduler.awaitDone(reply, POLL_WAIT);
+        Pace pace;
         synchronized (this) {
             reply.complete(Map.of());
+            pace = pace();
+            seat.toldPace = pace;
         }
-        return new Message.Assignments(scheduler.await(reply).entrySet().stream()
-                .map(lease -> new Message.Assignment(
-                        lease.getKey(), lease.getValue().group.lane != Lane.QUICK, Smile.write(lease.getValue().task)))
-                .toList());
+        return new Message.Assignments(
+                scheduler.await(reply).entrySet().stream()
+                        .map(lease -> new Message.Assignment(
+                                lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
+                        .toList(),
+                pace);
     }
 
     public void report(Message.Report report) {
@@ -111,11 +123,7 @@ public final class TaskBoard {
                 dispatch();
                 return;
             }
-            long length = scheduler.nanoTime() - lease.startNanos();
-            ticket.group.finished(length);
-            if (ticket.group.lane == Lane.BUILD) {
-                governor.buildTaskEnded(length, scheduler.nanoTime(), slots);
-            }
+            ticket.group.finished(scheduler.nanoTime() - lease.startNanos());
             release(seat, report.task());
             fill(seat);
         }
@@ -134,6 +142,7 @@ public final class TaskBoard {
                 if (ticket.running < MAX_COPIES
                         && !ticket.queued
                         && seats.size() > 1
+                        && !governor.limits(ticket.group.lane, now)
                         && ticket.group.slow(now - ticket.lastStartNanos)) {
                     ticket.queued = true;
                     queue(ticket.group.lane).addLast(ticket);
@@ -142,11 +151,12 @@ public final class TaskBoard {
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
-        governor.review(now);
+
         if (!queue(Lane.BUILD).isEmpty()) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
         dispatch();
+        announcePace();
     }
 
     public synchronized List<String> workers() {
@@ -157,14 +167,18 @@ public final class TaskBoard {
         return slots;
     }
 
-    /** Builds yield when this is longer than usual. */
-    public synchronized void commitTook(Duration time) {
-        governor.commitTook(time.toNanos(), scheduler.nanoTime(), running(Lane.BUILD), slots);
+    /** Tasks yield when writes take longer than usual. */
+    public synchronized void wrote(Write write) {
+        governor.wrote(write, slots, scheduler.nanoTime());
     }
 
-    /** The share of the slots that builds may use at present. */
+    public synchronized Pace pace() {
+        return governor.pace(scheduler.nanoTime());
+    }
+
+    /** The share of the time for which builds are not held back. */
     public synchronized double buildShare() {
-        return governor.share();
+        return governor.buildShare(scheduler.nanoTime());
     }
 
     public synchronized int queued(Lane lane) {
@@ -179,10 +193,26 @@ public final class TaskBoard {
         return queues.computeIfAbsent(lane, unused -> new ArrayDeque<>());
     }
 
+    private void count(Lane lane, int change) {
+        running[lane.ordinal()] += change;
+        governor.running(running(Lane.UPKEEP), running(Lane.BUILD), scheduler.nanoTime());
+    }
+
+    /** Ends polls early, since their replies carry the pace. */
+    private void announcePace() {
+        Pace pace = pace();
+        seats.values().stream()
+                .filter(seat -> seat.needsTelling(pace))
+                .map(seat -> seat.waitingPoll)
+                .filter(poll -> poll != null && !poll.isDone())
+                .limit(MOST_TOLD_AT_ONCE)
+                .forEach(poll -> poll.complete(Map.of()));
+    }
+
     private Ticket release(Seat seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
         ticket.running--;
-        running[ticket.group.lane.ordinal()]--;
+        count(ticket.group.lane, -1);
         return ticket;
     }
 
@@ -214,7 +244,7 @@ public final class TaskBoard {
         for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
             ticket.running++;
             ticket.lastStartNanos = now;
-            running[ticket.group.lane.ordinal()]++;
+            count(ticket.group.lane, 1);
             seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);
         }
@@ -223,23 +253,20 @@ public final class TaskBoard {
         }
     }
 
+    /** A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall it. */
     private int allowedTasks(Lane lane) {
-        long now = scheduler.nanoTime();
-        int forBuilds = governor.allowedTasks(now, slots);
-        return switch (lane) {
-            case QUICK -> Integer.MAX_VALUE;
-            case BUILD -> forBuilds;
-            // A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall
-            // it.
-            case UPKEEP ->
-                now - reservedUntilNanos < 0
-                        ? Math.max(Math.ceilDiv(slots, BUILD_SLOTS_PER_UPKEEP_SLOT + 1), slots - forBuilds)
-                        : Integer.MAX_VALUE;
-        };
+        return lane == Lane.UPKEEP && scheduler.nanoTime() - reservedUntilNanos < 0
+                ? Math.ceilDiv(slots, buildSlotsPerUpkeepSlot() + 1)
+                : Integer.MAX_VALUE;
+    }
+
+    /** A build that waits for its pace gains nothing from more slots. */
+    private int buildSlotsPerUpkeepSlot() {
+        return governor.limits(Lane.BUILD, scheduler.nanoTime()) ? 1 : BUILD_SLOTS_PER_UPKEEP_SLOT;
     }
 
     private @Nullable Ticket next(Seat seat) {
-        boolean upkeepIsOwed = running(Lane.UPKEEP) * BUILD_SLOTS_PER_UPKEEP_SLOT < running(Lane.BUILD);
+        boolean upkeepIsOwed = running(Lane.UPKEEP) * buildSlotsPerUpkeepSlot() < running(Lane.BUILD);
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.dispatch;
 
+import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 
 /** Tasks of a like size, whose usual duration shows which one is slow. Guarded by the board. */

@@ -1,8 +1,8 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.DeleteObjects;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;

@@ -2,9 +2,9 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.CompactFiles;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.state.DataFile;

@@ -1,8 +1,8 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.state.DataFile;

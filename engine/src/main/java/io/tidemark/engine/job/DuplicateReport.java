@@ -1,6 +1,8 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.pace.PacedStore;
+import io.tidemark.engine.pace.Throttle;
 import io.tidemark.engine.read.DuplicateSearch;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
@@ -18,11 +20,13 @@ final class DuplicateReport {
 
     private final Term term;
     private final long indexId;
+    private final Throttle throttle;
     private @Nullable DuplicateSearch search;
 
     DuplicateReport(Term term, long indexId) {
         this.term = term;
         this.indexId = indexId;
+        this.throttle = new Throttle(term.scheduler());
     }
 
     boolean due() {
@@ -41,8 +45,12 @@ final class DuplicateReport {
             // The first import may be yet to come.
             return;
         }
-        DuplicateSearch running = search == null ? new DuplicateSearch(term.node(), state.index(indexId)) : search;
+        DuplicateSearch running = search == null
+                ? new DuplicateSearch(
+                        term.node().withStore(new PacedStore(term.node().store(), throttle)), state.index(indexId))
+                : search;
         search = running;
+        throttle.setRate(term.board().pace().quick());
         try {
             running.step(state, BoardSurveyors.ifWorthwhile(term.node(), term.board(), term.lifetime(), state))
                     .ifPresent(this::record);

@@ -1,7 +1,7 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.SettleFiles;
 import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.timeline.change.Settled;

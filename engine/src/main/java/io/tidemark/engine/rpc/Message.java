@@ -3,9 +3,12 @@ package io.tidemark.engine.rpc;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What nodes say to servers. Commands and tasks travel inside, already encoded. */
@@ -29,14 +32,16 @@ public sealed interface Message {
      * @param sequence exposes a poll that was overtaken by a later one
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
+     * @param held for the lanes of those tasks, the share of the last moments for which the pace was the limit
      */
-    record Poll(String worker, long sequence, int slots, Set<Long> running) implements Message {}
+    record Poll(String worker, long sequence, int slots, Set<Long> running, Map<Lane, Double> held)
+            implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
 
-    record Assignments(List<Assignment> tasks) {}
+    record Assignments(List<Assignment> tasks, Pace pace) {}
 
-    record Assignment(long id, boolean takesSlot, byte[] task) {}
+    record Assignment(long id, Lane lane, byte[] task) {}
 
     default <R> R send(Transport transport, String url, Duration timeout, Class<R> replyType) {
         return Smile.read(transport.call(url, Smile.write(this), timeout), Result.class)

@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
@@ -31,16 +32,25 @@ final class ServerLink {
     private final AtomicInteger busySlots;
     private final AtomicInteger ownBusySlots = new AtomicInteger();
     private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
+    private final Lanes lanes;
     private long sequence;
     private volatile boolean listed = true;
 
-    ServerLink(NodeContext node, Lifetime lifetime, String url, String worker, int slots, AtomicInteger busySlots) {
+    ServerLink(
+            NodeContext node,
+            Lifetime lifetime,
+            String url,
+            String worker,
+            int slots,
+            AtomicInteger busySlots,
+            Lanes lanes) {
         this.node = node;
         this.lifetime = lifetime;
         this.url = url;
         this.worker = worker;
         this.slots = slots;
         this.busySlots = busySlots;
+        this.lanes = lanes;
     }
 
     ServerLink start() {
@@ -57,11 +67,15 @@ final class ServerLink {
         int othersBusy = busySlots.get() - ownBusySlots.get();
         // One slot is always on offer, so a server with a long queue cannot keep the others out.
         Message poll = new Message.Poll(
-                worker, sequence++, Math.clamp(slots - othersBusy, 1, slots), new TreeSet<>(unreported));
+                worker,
+                sequence++,
+                Math.clamp(slots - othersBusy, 1, slots),
+                new TreeSet<>(unreported),
+                lanes.heldShares(url));
         try {
-            for (Message.Assignment assignment : poll.send(
-                            node.transport(), url, CALL_TIMEOUT, Message.Assignments.class)
-                    .tasks()) {
+            Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
+            lanes.setPace(url, reply.pace());
+            for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());
                 node.scheduler().start(() -> runAndReport(assignment));
             }
@@ -73,8 +87,9 @@ final class ServerLink {
     private void runAndReport(Message.Assignment assignment) {
         try {
             Supplier<Result> work = () ->
-                    Result.of(() -> Smile.read(assignment.task(), Task.class).run(node));
-            report(new Message.Report(worker, assignment.id(), assignment.takesSlot() ? inSlot(work) : work.get()));
+                    Result.of(() -> lanes.run(url, assignment.lane(), Smile.read(assignment.task(), Task.class)::run));
+            report(new Message.Report(
+                    worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
         } finally {
             unreported.remove(assignment.id());
         }

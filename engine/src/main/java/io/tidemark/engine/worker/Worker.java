@@ -19,6 +19,7 @@ public final class Worker implements AutoCloseable {
     private final String name;
     private final int slots;
     private final Lifetime lifetime;
+    private final Lanes lanes;
     private final AtomicInteger busySlots = new AtomicInteger();
     private final Map<String, ServerLink> links = new TreeMap<>();
 
@@ -26,6 +27,7 @@ public final class Worker implements AutoCloseable {
         this.node = node;
         this.name = name + "#" + node.scheduler().uniqueName().substring(0, 8);
         this.slots = slots;
+        this.lanes = new Lanes(node);
         this.lifetime = new Lifetime(node.scheduler());
     }
 
@@ -50,7 +52,8 @@ public final class Worker implements AutoCloseable {
         List<String> urls = new ServerDirectory(node.store()).urls();
         links.values().removeIf(link -> link.retireUnlessIn(urls));
         for (String url : urls) {
-            links.computeIfAbsent(url, unused -> new ServerLink(node, lifetime, url, name, slots, busySlots).start());
+            links.computeIfAbsent(
+                    url, unused -> new ServerLink(node, lifetime, url, name, slots, busySlots, lanes).start());
         }
     }
 }

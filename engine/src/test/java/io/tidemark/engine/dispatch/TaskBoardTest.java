@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.DeleteObjects;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ class TaskBoardTest {
                 Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
         List<Long> copiesByMinute = new ArrayList<>();
         for (int second = 1; second <= 240; second++) {
-            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids))
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of()))
                     .tasks()
                     .forEach(task -> ids.add(task.id())));
             pass(Duration.ofSeconds(1));
@@ -104,7 +105,8 @@ class TaskBoardTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of())).tasks();
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of()))
+                .tasks();
     }
 
     private void finish(String worker, List<Message.Assignment> tasks) {

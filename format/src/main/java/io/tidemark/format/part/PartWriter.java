@@ -55,8 +55,10 @@ public final class PartWriter {
                     file.write(row);
                 }
             }
+            long rowsEndNanos = scheduler.nanoTime();
             TableSpec spec = scheduler.await(table);
             return finish(spec.id(), new UploadName(spec.instant(), unique), count, sidecar, file, upload)
+                    .storedIn(scheduler.since(rowsEndNanos))
                     .toString();
         }
     }

@@ -4,9 +4,9 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
-import io.tidemark.engine.dispatch.Lane;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.server.Server;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -48,6 +48,9 @@ final class EngineMetrics {
         Gauge.builder("tidemark.build.share", board::buildShare).register(registry);
         for (Lane lane : Lane.values()) {
             Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
+            Gauge.builder("tidemark.tasks.pace", () -> board.pace().of(lane))
+                    .tags(tags)
+                    .register(registry);
             Gauge.builder("tidemark.tasks.queued", () -> board.queued(lane))
                     .tags(tags)
                     .register(registry);

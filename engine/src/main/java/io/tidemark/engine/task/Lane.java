@@ -1,4 +1,4 @@
-package io.tidemark.engine.dispatch;
+package io.tidemark.engine.task;
 
 /** How tasks share the workers. */
 public enum Lane {

@@ -1,0 +1,111 @@
+package io.tidemark.engine.pace;
+
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Sets the pace of builds and upkeep from how long writes take. With no ingest there is no limit. Each lane has a floor, so
+ * a build always ends and upkeep keeps up. Not thread-safe.
+ */
+public final class Governor {
+    private static final double LEAST_RATE = 200;
+    private static final double LEAST_BUILD_RATE_PER_SLOT = 10;
+    /** Settling, compaction and merging together need about one and a half times the load of the commits themselves. */
+    private static final double UPKEEP_PER_INGEST = 2;
+
+    /** A quick task reads about one object for each commit, so this spreads it over half the time until the next. */
+    private static final double QUICK_RATE_PER_WRITE = 2;
+
+    private static final double LEAST_QUICK_RATE = 100;
+
+    private static final double INGEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final double WRITES_PER_SECOND_OF_FULL_WEIGHT = 8;
+    private static final int MOST_TABLES = 256;
+
+    private final Map<String, UsualLatency> usualByTable = new LinkedHashMap<>(16, 0.75f, true);
+    private final LaneRate upkeep;
+    private final LaneRate build;
+    private double writesPerSecond;
+    private double ingestPerSecond;
+    private long lastWriteNanos;
+
+    public Governor(long nowNanos) {
+        upkeep = new LaneRate(false, nowNanos);
+        build = new LaneRate(true, nowNanos);
+        lastWriteNanos = nowNanos - QUIET_NANOS;
+    }
+
+    public void wrote(Write write, int slots, long nowNanos) {
+        double kept = Math.exp((lastWriteNanos - nowNanos) / INGEST_MEMORY_NANOS);
+        double perSecond = 1e9 / INGEST_MEMORY_NANOS;
+        writesPerSecond = writesPerSecond * kept + perSecond;
+        ingestPerSecond = ingestPerSecond * kept + perSecond * write.load();
+        boolean wasPaced = paced(nowNanos);
+        lastWriteNanos = nowNanos;
+        upkeep.setFloor(LEAST_RATE + UPKEEP_PER_INGEST * ingestPerSecond);
+        build.setFloor(LEAST_RATE + LEAST_BUILD_RATE_PER_SLOT * slots);
+
+        UsualLatency usual = usualOf(write.table());
+        long nanos = write.time().toNanos();
+        long startNanos = nowNanos - nanos;
+        boolean undisturbed = wasPaced && upkeep.gentleSince(startNanos) && build.gentleSince(startNanos);
+        if (usual.known()) {
+            double weight = Math.min(1, WRITES_PER_SECOND_OF_FULL_WEIGHT / writesPerSecond);
+            UsualLatency.Verdict verdict = usual.judge(nanos);
+            upkeep.adjust(verdict, weight, startNanos, nowNanos);
+            build.adjust(verdict, weight, startNanos, nowNanos);
+        }
+        usual.add(nanos, undisturbed || !usual.known());
+        if (usual.outdated()) {
+            usualByTable.remove(write.table());
+            upkeep.startOver();
+            build.startOver();
+        }
+    }
+
+    public void running(int upkeepTasks, int buildTasks, long nowNanos) {
+        upkeep.setTasks(upkeepTasks, nowNanos);
+        build.setTasks(buildTasks, nowNanos);
+    }
+
+    /** A worker's word on the share of the time for which the pace was a lane's limit. */
+    public void held(Lane lane, double share, long nowNanos) {
+        if (lane != Lane.QUICK) {
+            (lane == Lane.BUILD ? build : upkeep).held(share, nowNanos);
+        }
+    }
+
+    /** Whether the pace, and not a slow worker, explains a long task. */
+    public boolean limits(Lane lane, long nowNanos) {
+        return lane != Lane.QUICK && (lane == Lane.BUILD ? build : upkeep).limiting(nowNanos);
+    }
+
+    public double buildShare(long nowNanos) {
+        return 1 - build.heldShare(nowNanos);
+    }
+
+    public Pace pace(long nowNanos) {
+
+        return paced(nowNanos)
+                ? new Pace(
+                        LEAST_QUICK_RATE + QUICK_RATE_PER_WRITE * writesPerSecond,
+                        upkeep.ratePerTask(),
+                        build.ratePerTask())
+                : Pace.UNLIMITED;
+    }
+
+    private boolean paced(long nowNanos) {
+        return nowNanos - lastWriteNanos < QUIET_NANOS;
+    }
+
+    private UsualLatency usualOf(String table) {
+        UsualLatency usual = usualByTable.computeIfAbsent(table, unused -> new UsualLatency());
+        if (usualByTable.size() > MOST_TABLES) {
+            usualByTable.remove(usualByTable.keySet().iterator().next());
+        }
+        return usual;
+    }
+}

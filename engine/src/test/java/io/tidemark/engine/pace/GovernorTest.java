@@ -1,0 +1,104 @@
+package io.tidemark.engine.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GovernorTest {
+    private static final long MILLI = 1_000_000;
+    private static final int SLOTS = 8;
+    private static final double LOAD = 8;
+    /** What the build would use with no limit. */
+    private static final double DEMAND = 20_000;
+
+    private final Governor governor = new Governor(0);
+    private final Random random = new Random(1);
+    private long gapMillis = 150;
+    private long now;
+
+    @Test
+    void setsNoLimitWithoutIngest() {
+        assertThat(governor.pace(now)).isEqualTo(Pace.UNLIMITED);
+        idle(10, 1);
+        assertThat(governor.pace(now).build()).isFinite();
+        assertThat(governor.pace(now + 2001 * MILLI)).isEqualTo(Pace.UNLIMITED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void aHarmlessBuildSoonRunsAtFullSpeed(long gap) {
+        gapMillis = gap;
+        idle(60, 1);
+        build(10, used -> 1);
+        assertThat(build(60, used -> 1)).isGreaterThan(0.9 * DEMAND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void findsTheLoadThatIngestCanBear(long gap) {
+        gapMillis = gap;
+        idle(60, 1);
+        assertThat(build(300, used -> used > 3000 ? 3 : 1)).isBetween(1200.0, 3000.0);
+    }
+
+    @Test
+    void aBuildBeginsGentlyAndNeverStops() {
+        idle(60, 1);
+        assertThat(governor.pace(now).build()).isBetween(100.0, 500.0);
+        assertThat(build(2, used -> 10)).isBetween(100.0, 500.0);
+    }
+
+    @Test
+    void aCostThatYieldingDoesNotRemoveBecomesTheUsual() {
+        idle(60, 1);
+        build(60, used -> 2);
+        assertThat(build(60, used -> 2)).isGreaterThan(0.5 * DEMAND);
+    }
+
+    @Test
+    void aSlowStartOfIngestIsNoExcuseForLaterHarm() {
+        idle(30, 100);
+        build(60, used -> used > 3000 ? 3 : 1);
+        assertThat(build(120, used -> used > 3000 ? 3 : 1)).isLessThan(3000);
+    }
+
+    @Test
+    void upkeepsLeastPaceFollowsIngest() {
+        gapMillis = 15;
+        idle(60, 1);
+        assertThat(governor.pace(now).upkeep()).isGreaterThan(1.5 * LOAD * 1000 / gapMillis);
+    }
+
+    private void idle(int seconds, double slowdown) {
+        for (long end = now + seconds * 1000 * MILLI; now < end; ) {
+            write(slowdown);
+        }
+    }
+
+    /** Returns the mean load. */
+    private double build(int seconds, DoubleUnaryOperator slowdownOfLoad) {
+        double sum = 0;
+        int writes = 0;
+        for (long end = now + seconds * 1000 * MILLI; now < end; writes++) {
+            governor.running(0, SLOTS, now);
+            double allowed = governor.pace(now).build() * SLOTS;
+            double used = Math.min(DEMAND, allowed);
+            governor.held(Lane.BUILD, used / allowed, now);
+            write(slowdownOfLoad.applyAsDouble(used));
+            sum += used;
+        }
+        return sum / writes;
+    }
+
+    private void write(double slowdown) {
+        now += gapMillis * MILLI;
+        long nanos = (long) ((10 + random.nextExponential() * 3) * MILLI * slowdown);
+        governor.wrote(new Write("table", Duration.ofNanos(nanos), LOAD), SLOTS, now);
+    }
+}

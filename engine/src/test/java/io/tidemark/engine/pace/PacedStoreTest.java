@@ -1,0 +1,110 @@
+package io.tidemark.engine.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Upload;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PacedStoreTest {
+    private final SteppingClock clock = new SteppingClock();
+    private final Throttle throttle = new Throttle(clock);
+    private final ObjectStore store = new PacedStore(new MemoryStore(), throttle);
+
+    @Test
+    void neverWaitsWithoutARate() {
+        IntStream.range(0, 100).forEach(i -> store.put("a/" + i, new byte[1 << 20]));
+        assertThat(clock.seconds()).isZero();
+        assertThat(throttle.heldShare()).isZero();
+    }
+
+    @Test
+    void spacesRequestsAndBytes() {
+        throttle.setRate(100);
+        IntStream.range(0, 100).forEach(i -> store.stat("a/b"));
+        assertThat(clock.seconds()).isCloseTo(1, within(0.02));
+
+        byte[] bytes = new byte[25 << 20];
+        new Random(1).nextBytes(bytes);
+        try (Upload upload = store.upload("a/b")) {
+            upload.write(bytes, 0, bytes.length);
+            upload.finish();
+        }
+        assertThat(clock.seconds()).isCloseTo(2, within(0.02));
+        assertThat(throttle.heldShare()).isGreaterThan(0.9);
+        assertThat(Arrays.equals(store.get("a/b"), bytes)).isTrue();
+    }
+
+    @Test
+    void aRestEarnsNoBurst() {
+        throttle.setRate(100);
+        clock.sleep(Duration.ofSeconds(10));
+        IntStream.range(0, 100).forEach(i -> store.stat("a/b"));
+        assertThat(clock.seconds()).isCloseTo(11, within(0.02));
+    }
+
+    @Test
+    void aWaitingRequestFeelsANewRate() {
+        throttle.setRate(1);
+        throttle.charge(1000);
+        clock.afterSleep = () -> throttle.setRate(Double.POSITIVE_INFINITY);
+        store.stat("a/b");
+        assertThat(clock.seconds()).isLessThan(0.2);
+    }
+
+    @Test
+    void deletesEverythingInSteps() {
+        List<String> names = IntStream.range(0, 100).mapToObj(i -> "a/" + i).toList();
+        names.forEach(name -> store.put(name, new byte[1]));
+        store.delete(names);
+        assertThat(store.list("a/", 1)).isEmpty();
+    }
+
+    /** Time passes only by sleeping. */
+    private static final class SteppingClock implements Scheduler {
+        Runnable afterSleep = () -> {};
+        private long nanos;
+
+        double seconds() {
+            return nanos / 1e9;
+        }
+
+        @Override
+        public long nowMillis() {
+            return nanos / 1_000_000;
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return new Random(1);
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return CompletableFuture.completedFuture(work.get());
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            nanos += timeout.toNanos();
+            afterSleep.run();
+            return future.isDone();
+        }
+    }
+}
