@@ -26,7 +26,7 @@ def now() -> float:
 
 @dataclass
 class Call:
-    """One request and its reply. Rows are kept as lists in the table's column order."""
+    """One request and its reply. Rows are kept as lists in the order of `tables.ALL_COLUMNS`."""
 
     kind: str
     table: str
@@ -52,18 +52,26 @@ class Call:
         """Whether the request may or may not have taken effect, now or later."""
         return self.status == NO_REPLY or self.status >= 500
 
+    @property
+    def reads_the_past(self) -> bool:
+        return "at" in self.request or "at_time" in self.request
+
     def __str__(self) -> str:
         return f"line {self.line} ({self.kind} of {self.table} on {self.server}: {self.status})"
 
 
 @dataclass
 class Fault:
-    """`nodes` names servers by the URL that they advertise, which is how a table names its sequencer."""
+    """`nodes` names servers by the URL that they advertise, which is how a table names its sequencer.
+
+    `clock_seconds` is how far the fault set their clocks ahead or, if it is negative, back.
+    """
 
     kind: str
     start: float
     end: float
     nodes: list[str]
+    clock_seconds: float = 0
 
 
 class Recorder:

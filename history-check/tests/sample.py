@@ -19,6 +19,13 @@ HELD, REFUSED, DOUBT1, DOUBT2 = (
 READY, ABORTED = {"index": "i", "build": 0}, {"index": "j", "build": 1}
 
 
+def event(instant: int, second: int, request_id: str) -> Json:
+    return {"instant": instant, "time": f"1970-01-01T00:00:{second:02}Z", "kind": "commit", "detail": request_id}
+
+
+EVENTS = [event(3, 5, "r1"), event(6, 12, "r2"), event(8, 20, "r5")]
+
+
 class Sample:
     """Calls follow one another, one a second."""
 
@@ -31,7 +38,7 @@ class Sample:
             Table("t", ["id"], 10, 20, 10, 3).definition(),
             {"instant": 1, "oldest_instant": 1},
         )
-        self.add("table", "table", {}, {"instant": 1, "oldest_instant": 1, "sequencer": "s"})
+        self.add("table", "table", {}, table(1))
         self.upload("held", [HELD])
         self.upload("refused", [REFUSED])
         self.upload("first", [A1, B1, C1])
@@ -57,10 +64,15 @@ class Sample:
         self.add("page 2", "scan", {"limit": 2, "after": "n"}, rows(8, HELD), {"chain": "c"})
         self.add("verify", "verify", {}, {"exact": True, "instant": 8}, READY)
         self.add("still ready", "status", {}, status("ready", 3), READY)
-        self.add("plan j", "create_index", {"name": "j", "columns": ["postcode"]}, status("building", 0), ABORTED)
-        self.add("abort", "abort", {}, status("failed", 0), ABORTED)
+        self.add("plan j", "create_index", {"name": "j", "columns": ["postcode"]}, status("building", 0, 10), ABORTED)
+        self.add("abort", "abort", {}, status("failed", 0, 10), ABORTED)
         self.add("failed lookup", "lookup", {"equals": "E1"}, {"error": "not_ready"}, ABORTED, 409)
-        self.add("still failed", "status", {}, status("failed", 0), ABORTED)
+        self.add("still failed", "status", {}, status("failed", 0, 10), ABORTED)
+        self.add("drop j", "drop", {}, status("failed", 0, 10), ABORTED)
+        self.add("listing", "table", {}, table(11, "i"))
+        self.add("timeline", "timeline", {}, events(*EVENTS))
+        self.add("timeline again", "timeline", {}, events(*EVENTS[1:]))
+        self.add("by time", "scan", {"at_time": EVENTS[1]["time"]}, rows(7, A3, C1))
         self.add("clean", "clean", {}, {"instant": 11, "oldest_instant": 6})
         self.add("expired", "scan", {"at": 3}, {"error": "expired"}, status_code=410)
         self.upload("doubt", [DOUBT1, DOUBT2])
@@ -95,14 +107,22 @@ def rows(instant: int, *returned: object) -> Json:
     return {"instant": instant, "rows": list(returned), "stats": {"files_scanned": 0}}
 
 
-def status(state: str, rows_done: int) -> Json:
+def table(instant: int, *indexes: str) -> Json:
+    return {"instant": instant, "oldest_instant": 1, "sequencer": "s", "indexes": [{"name": name} for name in indexes]}
+
+
+def events(*shown: Json) -> Json:
+    return {"events": list(shown)}
+
+
+def status(state: str, rows_done: int, plan_instant: int = 4) -> Json:
     ready_instant = 7 if state == "ready" else None
     reason = "aborted" if state == "failed" else None
     return {
         "state": state,
         "reason": reason,
         "rows_done": rows_done,
-        "plan_instant": 4,
+        "plan_instant": plan_instant,
         "ready_instant": ready_instant,
         "lock_ms": {"plan": 1},
     }

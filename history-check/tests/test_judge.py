@@ -2,7 +2,25 @@
 
 import unittest
 
-from sample import A1, A2, A3, B1, C1, DOUBT1, DOUBT2, HELD, READY, REFUSED, Sample, rows, status
+from sample import (
+    A1,
+    A2,
+    A3,
+    B1,
+    C1,
+    DOUBT1,
+    DOUBT2,
+    EVENTS,
+    HELD,
+    READY,
+    REFUSED,
+    Sample,
+    event,
+    events,
+    rows,
+    status,
+    table,
+)
 
 from historycheck.judge.verdict import Promise
 from historycheck.record import Fault, Json
@@ -14,6 +32,16 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a part commits twice": ("reused part", {"instant": 7}, 200, Promise.COMMITS_ONCE),
     "two commits share an instant": ("held", {"instant": 6}, 200, Promise.COMMITS_ONCE),
     "a commit goes before an instant that was read": ("held", {"instant": 7}, 200, Promise.COMMITS_ONCE),
+    "two servers show different events": ("timeline again", events(event(6, 13, "r2")), 200, Promise.ONE_HISTORY),
+    "the timeline has a commit twice": ("timeline again", events(event(9, 21, "r5")), 200, Promise.ONE_HISTORY),
+    "the timeline has a refused commit": ("timeline again", events(event(9, 21, "r4")), 200, Promise.ONE_HISTORY),
+    "a commit has another instant": ("timeline", events(event(2, 5, "r1")), 200, Promise.ONE_HISTORY),
+    "a commit is dated too late": ("timeline", events(event(3, 9, "r1")), 200, Promise.ONE_HISTORY),
+    "time runs backwards": ("timeline again", events(event(12, 19, "r6")), 200, Promise.ONE_HISTORY),
+    "a time means too early an instant": ("by time", rows(5, A1, B1, C1), 200, Promise.FRESH),
+    "a time means too late an instant": ("by time", rows(8, A3, C1, HELD), 200, Promise.FRESH),
+    "a dropped index comes back": ("listing", table(11, "i", "j"), 200, Promise.DROPS_ARE_FINAL),
+    "a creation gets an older index": ("plan j", status("building", 0), 200, Promise.DROPS_ARE_FINAL),
     "a commit is lost": ("last scan", rows(13, A3, C1), 200, Promise.DURABLE),
     "a row is doubled": ("last scan", rows(13, A3, C1, HELD, HELD), 200, Promise.DURABLE),
     "a commit is half applied": ("last scan", rows(13, A3, B1, C1, HELD), 200, Promise.DURABLE),
@@ -100,7 +128,7 @@ class JudgeTest(unittest.TestCase):
     def test_a_dropped_table_must_not_be_found(self) -> None:
         sample = Sample()
         sample.add("drop", "drop_table", {}, {})
-        sample.add("ghost", "table", {}, {"instant": 13, "oldest_instant": 6, "sequencer": "s"})
+        sample.add("ghost", "table", {}, table(13))
         self.assertIn(Promise.FRESH, sample.verdict().violations)
 
     def test_a_lookup_is_invalid_only_if_another_index_took_the_name_while_it_waited(self) -> None:
@@ -108,10 +136,25 @@ class JudgeTest(unittest.TestCase):
         sample.add("slow", "lookup", {"equals": "E1"}, {"error": "invalid"}, READY, 400)
         sample.add("drop", "drop", {}, status("ready", 3), READY)
         reuse = {"name": "i", "columns": ["depot"]}
-        sample.add("reuse", "create_index", reuse, status("building", 0), READY | {"build": 2})
+        sample.add("reuse", "create_index", reuse, status("building", 0, 14), READY | {"build": 2})
         self.assertIn(Promise.HONEST_ERRORS, sample.verdict().violations)
         sample.calls["slow"].end = sample.calls["reuse"].end
         self.assert_passes(sample)
+
+    def test_an_index_may_come_back_only_if_its_creation_had_no_outcome(self) -> None:
+        sample = Sample()
+        sample.add("drop", "drop", {}, status("ready", 3), READY)
+        sample.doctor("listing", table(11, "i", "j"))
+        sample.doctor("plan j", {}, 0)
+        self.assert_passes(sample)
+        self.assertEqual(1, sample.verdict().figures["late_creations"])
+
+    def test_times_may_be_off_only_as_far_as_a_fault_moved_a_clock(self) -> None:
+        for clock_seconds, passes in (2, False), (3, True):
+            sample = Sample()
+            sample.doctor("timeline", events(event(3, 9, "r1"), *EVENTS[1:]))
+            sample.faults.append(Fault("clock-jump", 1, 2, ["s"], clock_seconds))
+            self.assertEqual(passes, sample.verdict().passed)
 
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
         sample = Sample()

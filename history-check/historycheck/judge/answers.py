@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from math import inf
 
+from ..load.tables import ALL_COLUMNS
 from ..record import Call, Json, Row
 from .builds import Build
 from .commits import Commit
@@ -27,11 +28,10 @@ class Answer:
 def judge_answers(
     definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
 ) -> None:
-    names = [column["name"] for column in definition["columns"]]
     answers = list(_answers([call for call in calls if call.kind == "scan"], []))
     for build in builds:
         lookups = [call for call in build.calls if call.kind == "lookup"]
-        answers += _answers(lookups, [names.index(name) for name in build.columns])
+        answers += _answers(lookups, [ALL_COLUMNS.index(name) for name in build.columns])
     answers.sort(key=lambda answer: answer.instant)
 
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]

@@ -13,8 +13,10 @@ from .verdict import Promise, Verdict
 class Build:
     """`calls` leaves out those that may have reached a later index of the same name."""
 
+    name: str
     columns: list[str]
     calls: list[Call]
+    name_reused: float
 
     def first_sent(self, kind: str) -> float:
         return min((call.start for call in self.calls if call.kind == kind), default=inf)
@@ -39,9 +41,8 @@ def gather_builds(calls: list[Call]) -> list[Build]:
     for _, own in sorted(by_build.items(), reverse=True):
         creation = min(own, key=lambda call: call.start)
         name = creation.request["name"]
-        builds.append(
-            Build(creation.request["columns"], [call for call in own if call.end < name_reused.get(name, inf)])
-        )
+        reused = name_reused.get(name, inf)
+        builds.append(Build(name, creation.request["columns"], [call for call in own if call.end < reused], reused))
         name_reused[name] = creation.start
     return builds
 
@@ -106,7 +107,7 @@ def _judge_serving(build: Build, verdict: Verdict) -> None:
         )
     for call in served:
         verdict.require(promise, not failed, call, "was answered by an index that failed:", failed)
-        if ready and "at" not in call.request:
+        if ready and not call.reads_the_past:
             ready_instant = ready[0].reply["ready_instant"]
             verdict.require(
                 promise, call.reply["instant"] >= ready_instant, call, "was answered before instant", ready_instant

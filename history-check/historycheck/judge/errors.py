@@ -1,6 +1,6 @@
 """Judges the errors. The clients send only valid requests, and no stored object is harmed."""
 
-from ..record import NO_REPLY, Call, Json
+from ..record import NO_REPLY, Call
 from .builds import Build
 from .commits import Commit
 from .verdict import Promise, Verdict
@@ -23,7 +23,7 @@ _POSSIBLE = {
 
 
 def judge_errors(
-    definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
+    request_seconds: float, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
 ) -> None:
     promise = Promise.HONEST_ERRORS
     own_index = {call.line for build in builds for call in build.calls}
@@ -41,6 +41,4 @@ def judge_errors(
         for call in commit.attempts:
             if call.error in ("refused", "expired") and not commit.reuses_a_part:
                 age = call.end - born
-                verdict.require(
-                    promise, age >= definition["request_seconds"] - 1, call, f"after {age:.1f} s:", call.reply
-                )
+                verdict.require(promise, age >= request_seconds, call, f"after {age:.1f} s:", call.reply)

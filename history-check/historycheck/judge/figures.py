@@ -5,6 +5,7 @@ from itertools import pairwise
 from math import inf
 from statistics import median
 
+from ..load.tables import ADDED_TYPES
 from ..record import Call, Fault, Json
 from .builds import Build
 from .commits import Commit
@@ -29,6 +30,13 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "lookups_before_the_plan": sum(
             call.ok and call.kind == "lookup" and call.reply["instant"] < last.reply["plan_instant"]
             for build, last in ends
+            for call in build.calls
+        ),
+        "lookups_by_time": sum("at_time" in call.request for call in lookups),
+        "lookups_in_added_columns": sum(
+            call.ok and call.kind == "lookup"
+            for build in builds
+            if build.columns[0] in ADDED_TYPES
             for call in build.calls
         ),
         "share_of_lookups_with_no_scan": round(scanned.count(0) / max(1, len(scanned)), 3),

@@ -6,12 +6,16 @@ from ..record import Call, Fault
 from .answers import judge_answers
 from .builds import Build, gather_builds, judge_build
 from .commits import Commit, gather_commits, judge_commits
+from .drops import judge_drops
 from .errors import judge_errors
 from .existence import judge_existence
 from .figures import figures
 from .instants import judge_freshness, judge_retention
 from .order import HighWater
+from .timeline import Timeline, judge_timeline
 from .verdict import Promise, Verdict
+
+_CLOCK_SKEW_SECONDS = 1
 
 
 def judge(record: list[Call], faults: list[Fault]) -> Verdict:
@@ -27,6 +31,9 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
             verdict.require(Promise.RECOVERS, False, fault.nodes, "exited with no fault made")
     record = [call for call in record if "malformed" not in call.reply]
 
+    clocks = [0, *(fault.clock_seconds for fault in faults)]
+    skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
+    late_creations = 0
     all_commits: list[Commit] = []
     all_builds: list[Build] = []
     by_table = defaultdict(list)
@@ -37,19 +44,22 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         calls = by_table[table]
         commits, builds = gather_commits(calls), gather_builds(calls)
         seen = HighWater((call.reply["instant"], call) for call in calls if call.ok and "instant" in call.reply)
+        timeline = Timeline(calls)
         judge_commits(commits, seen, verdict)
+        judge_timeline(timeline, commits, skew, verdict)
         judge_existence(calls, verdict)
-        judge_freshness(calls, seen, verdict)
-        judge_retention(definition, calls, commits, verdict)
+        judge_freshness(calls, seen, timeline, verdict)
+        judge_retention(definition["retain_seconds"] - skew, calls, commits, timeline, verdict)
         judge_answers(definition, calls, commits, builds, verdict)
-        judge_errors(definition, calls, commits, builds, verdict)
+        judge_errors(definition["request_seconds"] - skew, calls, commits, builds, verdict)
+        late_creations += judge_drops(calls, builds, seen, verdict)
         for build in builds:
             judge_build(build, verdict)
         if not any(call.kind == "drop_table" for call in calls):
             _judge_recovery(table, calls, verdict)
         all_commits += commits
         all_builds += builds
-    verdict.figures = figures(record, all_commits, all_builds, faults)
+    verdict.figures = figures(record, all_commits, all_builds, faults) | {"late_creations": late_creations}
     return verdict
 
 

@@ -3,21 +3,21 @@
 from bisect import bisect_right
 from itertools import accumulate
 
-from ..record import Call, Json
+from ..record import Call
 from .commits import Commit
 from .order import HighWater
+from .timeline import Timeline
 from .verdict import Promise, Verdict
 
-_CLOCK_SKEW_SECONDS = 1
 
-
-def judge_freshness(calls: list[Call], seen: HighWater, verdict: Verdict) -> None:
+def judge_freshness(calls: list[Call], seen: HighWater, timeline: Timeline, verdict: Verdict) -> None:
     for call in calls:
         if not call.ok or call.kind not in ("scan", "lookup", "table") or "after" in call.request:
             continue
         instant = call.reply["instant"]
-        if "at" in call.request:
-            verdict.require(Promise.FRESH, instant == call.request["at"], call, "read", instant, "for", call.request)
+        if call.reads_the_past:
+            lowest, highest = timeline.meant_by(call.request)
+            verdict.require(Promise.FRESH, lowest <= instant <= highest, call, "read", instant, "for", call.request)
         else:
             known, witness = seen.before(call.start)
             verdict.require(
@@ -26,7 +26,9 @@ def judge_freshness(calls: list[Call], seen: HighWater, verdict: Verdict) -> Non
         verdict.require(Promise.FRESH, call.reply.get("header_instant", instant) == instant, call, "names two instants")
 
 
-def judge_retention(definition: Json, calls: list[Call], commits: list[Commit], verdict: Verdict) -> None:
+def judge_retention(
+    retain_seconds: float, calls: list[Call], commits: list[Commit], timeline: Timeline, verdict: Verdict
+) -> None:
     horizon = HighWater(
         (call.reply["oldest_instant"], call) for call in calls if call.ok and "oldest_instant" in call.reply
     )
@@ -35,9 +37,9 @@ def judge_retention(definition: Json, calls: list[Call], commits: list[Commit], 
     instants = [instant for instant, _ in sent]
     replaced_after = [0.0, *accumulate((start for _, start in sent), max)]
     for call in calls:
-        if call.kind not in ("scan", "lookup") or "at" not in call.request:
+        if call.kind not in ("scan", "lookup") or not call.reads_the_past:
             continue
-        at = call.request["at"]
+        at = call.reply["instant"] if call.ok else timeline.meant_by(call.request)[0]
         if call.ok:
             oldest, witness = horizon.before(call.start)
             verdict.require(
@@ -45,5 +47,4 @@ def judge_retention(definition: Json, calls: list[Call], commits: list[Commit], 
             )
         elif call.error == "expired":
             age = call.end - replaced_after[bisect_right(instants, at + 1)]
-            old_enough = age >= definition["retain_seconds"] - _CLOCK_SKEW_SECONDS
-            verdict.require(Promise.RETENTION, old_enough, call, f"lost instant {at} within {age:.1f} s")
+            verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {at} within {age:.1f} s")

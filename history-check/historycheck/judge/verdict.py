@@ -8,6 +8,7 @@ from ..record import Json
 
 class Promise(Enum):
     COMMITS_ONCE = "A commit has one instant, in real-time order, and a part commits once"
+    ONE_HISTORY = "All servers show one timeline, with each commit once, at its instant and its time"
     DURABLE = "A scan has every acknowledged commit, whole and once, and no other"
     FRESH = "A read of the latest instant sees all that was acknowledged before it"
     EXACT = "A lookup returns exactly the matching live rows of its instant"
@@ -15,6 +16,7 @@ class Promise(Enum):
     INDEX_ANSWERS = "An index with no debt answers without scanning"
     ONLY_READY_SERVES = "Only a ready index answers, and it never says not_ready"
     STATES_ARE_FINAL = "Ready and failed are final, and only an abort fails a sound build"
+    DROPS_ARE_FINAL = "A dropped index stays away, unless its creation had no known outcome"
     DURABLE_PROGRESS = "A build's progress never goes back"
     HONEST_ERRORS = "No reply is malformed, a bug, damage, or a groundless refusal"
     RECOVERS = "After the faults every commit has an outcome, builds end and all servers answer"

@@ -6,7 +6,7 @@ import threading
 from urllib.parse import urlencode, urlsplit
 
 from ..record import NO_REPLY, Call, Json, Recorder, now
-from .tables import COLUMNS, public_name
+from .tables import ALL_COLUMNS, public_name
 
 JSON_LINES = "application/x-ndjson"
 
@@ -14,6 +14,8 @@ _ROUTES = {
     "create_table": ("POST", ""),
     "table": ("GET", "/{table}"),
     "drop_table": ("DELETE", "/{table}"),
+    "add_column": ("POST", "/{table}/columns"),
+    "timeline": ("GET", "/{table}/timeline"),
     "upload": ("POST", "/{table}/parts"),
     "commit": ("POST", "/{table}/commits"),
     "scan": ("GET", "/{table}/rows"),
@@ -87,8 +89,8 @@ def _decode(response: http.client.HTTPResponse, content: bytes) -> Json:
             reply["header_instant"] = int(instant)
             reply.setdefault("instant", int(instant))
         if isinstance(reply.get("rows"), list):
-            reply["rows"] = [[row[name] for name in COLUMNS] for row in reply["rows"]]
+            reply["rows"] = [[row.get(name) for name in ALL_COLUMNS] for row in reply["rows"]]
             reply.pop("columns", None)
         return reply
-    except (ValueError, KeyError):
+    except ValueError:
         return {"malformed": content[-300:].decode(errors="replace")}

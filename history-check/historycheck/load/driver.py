@@ -11,6 +11,7 @@ from pathlib import Path
 from ..record import NO_REPLY, Call, Recorder, now
 from .api import Api
 from .audit import audit
+from .flicker import flicker
 from .lake import Lake
 from .operator import Builder, Janitor
 from .reader import Reader
@@ -42,7 +43,7 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
-        _together(run, [end_load, partial(recycle, run), *clients])
+        _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
         _together(run, (partial(audit, builder) for builder in builders))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))

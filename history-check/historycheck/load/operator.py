@@ -1,26 +1,27 @@
-"""The operator's calls: builds that are throttled, aborted and dropped, and compaction and cleanup on demand."""
+"""The operator's calls: builds that are throttled, aborted and dropped, new columns, compaction and cleanup."""
 
 import itertools
 
 from ..record import Call, Json
 from .session import Client, Index, Session
-from .tables import INDEXES
+from .tables import ADDED_TYPES, INDEXES
 
 _KEPT_INDEXES = 3
+_TURNS_THAT_ADD_A_COLUMN = (1, 4, 16, 48)
 
 
 class Builder(Client):
-    def __init__(self, session: Session) -> None:
-        super().__init__(session, "builder")
-        self._builds = itertools.count()
+    def __init__(self, session: Session, name: str = "builder") -> None:
+        super().__init__(session, name)
+        self.indexes: list[Index] = []
         self._free_names: list[str] = []
         self._doubtful_names: set[str] = set()
 
     def work(self) -> None:
         while self.rest(1):
-            if len(self.session.indexes) > _KEPT_INDEXES:
-                self.drop(self.session.indexes[0])
-            throttled = self.session.indexes and self.random.random() < 0.6
+            if len(self.indexes) > _KEPT_INDEXES:
+                self.drop(self.indexes[0])
+            throttled = self.indexes and self.random.random() < 0.6
             index = self.create(self.random.choice([300, 1000]) if throttled else None)
             if self._follow(index) == "ready":
                 self.call("verify", {}, index.note())
@@ -29,17 +30,20 @@ class Builder(Client):
                 self.drop(index)
 
     def create(self, max_rows_per_second: int | None) -> Index:
-        taken = [index.columns for index in self.session.indexes]
-        columns, layout = self.random.choice([choice for choice in INDEXES if choice[0] not in taken] or INDEXES)
-        build = next(self._builds)
+        taken = [index.columns for index in self.indexes]
+        possible = [choice for choice in INDEXES if set(choice[0]) <= set(self.session.columns)]
+        columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
+        build = next(self.session.builds)
         index = Index(self._free_names.pop() if self._free_names else f"index_{build}", build, columns, layout)
         request = {"name": index.name, "columns": columns, "layout": layout, "max_rows_per_second": max_rows_per_second}
         self._change("create_index", request, index)
+        self.indexes.append(index)
         self.session.indexes.append(index)
         return index
 
     def drop(self, index: Index) -> None:
         """The name is used again for other columns, unless a request for it may still be on its way."""
+        self.indexes.remove(index)
         self.session.indexes.remove(index)
         self._change("drop", {}, index)
         if index.name not in self._doubtful_names:
@@ -69,7 +73,19 @@ class Builder(Client):
         return call
 
 
+def add_column(client: Client) -> None:
+    """Adds the next column, if one is left. Writers and builders use it from then on, through any server."""
+    session = client.session
+    if name := next((name for name in ADDED_TYPES if name not in session.columns), None):
+        if client.insist("add_column", {"name": name, "type": ADDED_TYPES[name]}).ok:
+            session.columns = [*session.columns, name]
+
+
 class Janitor(Client):
     def work(self) -> None:
-        while self.rest(3):
+        for turn in itertools.count(1):
+            if not self.rest(3):
+                return
+            if turn in _TURNS_THAT_ADD_A_COLUMN:
+                add_column(self)
             self.call(self.random.choice(["compact", "clean"]), {"purge": self.random.random() < 0.3})

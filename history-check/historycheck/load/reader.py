@@ -12,12 +12,15 @@ class Reader(Client):
         super().__init__(session, name)
         self._server = server
         self._chains = itertools.count()
+        self._times: list[str] = []
 
     def work(self) -> None:
         while self.rest(0.15 / self.run.rate):
             indexes = list(self.session.indexes)
             draw = self.random.random()
-            if draw < 0.2 or not indexes:
+            if draw < 0.03:
+                self._read_timeline()
+            elif draw < 0.2 or not indexes:
                 self.call("table", {}, server=self._server)
             elif draw < 0.28:
                 self._read("scan", self._instant(), {})
@@ -25,6 +28,11 @@ class Reader(Client):
                 index = self.random.choice(indexes)
                 condition = self.table.condition(index.columns, index.layout, self.random)
                 self._read("lookup", condition | self._instant(), index.note())
+
+    def _read_timeline(self) -> None:
+        """Keeps the times that a later event has passed, because the instants that they mean can no longer change."""
+        events = self.call("timeline", {"limit": 60}, server=self._server).reply.get("events", [])
+        self._times = [event["time"] for event in events if event["time"] != events[-1]["time"]]
 
     def _instant(self) -> Json:
         oldest, latest = self.session.oldest_instant, self.session.latest_instant
@@ -35,6 +43,8 @@ class Reader(Client):
             return {"at": latest}
         if draw < 0.7:
             return {"at": max(1, min(latest, oldest + self.random.randint(-5, 5)))}
+        if draw < 0.78 and self._times:
+            return {"at_time": self.random.choice(self._times)}
         return {"at": self.random.randint(min(oldest, latest), latest)}
 
     def _read(self, kind: str, request: Json, note: Json) -> None:

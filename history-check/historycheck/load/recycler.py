@@ -3,6 +3,7 @@
 import itertools
 
 from ..record import Json
+from .operator import add_column
 from .session import Client, Run, Session
 from .tables import Table, name_prefix
 from .writer import Writer
@@ -15,7 +16,10 @@ def recycle(run: Run) -> None:
         table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
         owner = Client(Session(run, table), "owner")
         certain = _is_certain(owner, "create_table", table.definition())
-        Writer(owner.session, f"life{life}", owner.random.choice(run.servers)).preload()
+        writer = Writer(owner.session, f"life{life}", owner.random.choice(run.servers))
+        writer.preload()
+        add_column(owner)
+        writer.write()
         for server in run.servers:
             owner.call("scan", {}, server=server)
         goes_on = owner.rest(2)

@@ -1,14 +1,16 @@
 """What the clients of one table share, and one client's way of calling."""
 
+import itertools
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
 from ..record import Call, Json, now
 from .api import Api
 from .lake import Lake
-from .tables import Table
+from .tables import COLUMNS, Table
 
 
 class GaveUp(Exception):
@@ -43,7 +45,9 @@ class Index:
 class Session:
     run: Run
     table: Table
+    columns: list[str] = field(default_factory=COLUMNS.copy)
     indexes: list[Index] = field(default_factory=list)
+    builds: Iterator[int] = field(default_factory=itertools.count)
     oldest_instant: int = 1
     latest_instant: int = 1
 

@@ -1,6 +1,7 @@
 """The tables, their rows, and the questions asked of them."""
 
 from dataclasses import dataclass
+from datetime import date, timedelta
 from random import Random
 from typing import Any
 
@@ -9,6 +10,9 @@ from ..record import Json, Row
 # No two rows have the same stamp, so a row that is lost, doubled or stale cannot pass for another.
 TYPES = {"id": "string", "seq": "long", "postcode": "string", "depot": "long", "stamp": "string"}
 COLUMNS = list(TYPES)
+# These are added in this order while the load runs. A row has null in those that its writer did not know.
+ADDED_TYPES = {"weight": "double", "due": "date", "fragile": "boolean", "floor": "int"}
+ALL_COLUMNS = COLUMNS + list(ADDED_TYPES)
 
 INDEXES = [
     (["postcode"], "sorted"),
@@ -18,6 +22,11 @@ INDEXES = [
     (["id"], "sorted"),
     (["id", "seq"], "hash"),
     (["depot", "seq"], "sorted"),
+    (["weight"], "sorted"),
+    (["weight"], "hash"),
+    (["due"], "sorted"),
+    (["fragile", "depot"], "sorted"),
+    (["floor"], "hash"),
 ]
 
 _AREAS = ["E", "EC", "N", "SW", "Å"]
@@ -54,12 +63,19 @@ class Table:
                 return random.randrange(4)
             case "postcode":
                 return f"{random.choice(_AREAS)}{int(40 * random.random() ** 2)}"
+            case "weight":
+                return random.choice([-1, 1]) * (random.randrange(20) / 8)  # also -0.0, which equals 0.0
+            case "due":
+                return (date(1970, 1, 1) + timedelta(random.randrange(-20, 20))).isoformat()
+            case "fragile":
+                return random.random() < 0.3
             case _:
                 return random.randrange(-30, 30)
 
-    def row(self, stamp: str, random: Random) -> Row:
+    def row(self, stamp: str, columns: list[str], random: Random) -> Row:
         identity, seq, postcode, depot = (self.value(column, random) for column in COLUMNS[:-1])
-        return identity, seq, None if random.random() < 0.02 else postcode, depot, stamp
+        added = (self.value(column, random) if column in columns else None for column in ADDED_TYPES)
+        return identity, seq, None if random.random() < 0.02 else postcode, depot, stamp, *added
 
     def condition(self, columns: list[str], layout: str, random: Random) -> Json:
         def probe() -> Any:
@@ -71,9 +87,9 @@ class Table:
         if layout == "sorted":
             low, high = sorted([value, probe()])
             choices.append(random.choice([{"from": low, "to": high}] * 4 + [{"from": high}, {"to": low}]))
-            if not isinstance(value, int):
+            if isinstance(value, list) or TYPES.get(columns[0]) == "string":
                 choices.append({"prefix": value[:-1]})
-            if columns == ["postcode"]:
+            if len(columns) == 1 and columns[0] in ("postcode", *ADDED_TYPES):
                 choices.append({"is_null": True})
         return random.choice(choices)
 

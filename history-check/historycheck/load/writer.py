@@ -30,7 +30,7 @@ class Writer(Client):
 
     def preload(self) -> None:
         """Gives the first builds many files to index. With a lake, these are the table's first import."""
-        rows = [(f"S{number}", *self._row()[1:]) for number in range(self.table.ids)]
+        rows = [(f"S{number}", *self._row(COLUMNS)[1:]) for number in range(self.table.ids)]
         groups = [rows[start : start + 150] for start in range(0, len(rows), 150)]
         files = [self._file(group) for group in groups]
         if all(files):
@@ -51,13 +51,16 @@ class Writer(Client):
                 batch.due = now() + self.random.uniform(1, 25)
                 self._held = sorted([*self._held, batch], key=lambda held: held.due)
             else:
-                self._commit(self._prepare())
+                self.write()
         for batch in self._held:
             self._commit(batch)
 
+    def write(self) -> None:
+        self._commit(self._prepare())
+
     def _prepare(self) -> Batch:
         request: Json = {"request_id": self._unique()}
-        if self.random.random() < 0.15 and (file := self._file(self._rows())):
+        if self.random.random() < 0.15 and (file := self._file(self._rows(COLUMNS))):
             return Batch([], request | {"files": [file], "upsert": True})
         contents = [self._content() for _ in range(self.random.choice([1, 1, 1, 2, 3]))]
         return Batch(contents, request | {"parts": [self._upload(content) for content in contents]})
@@ -92,9 +95,10 @@ class Writer(Client):
 
     def _content(self) -> Json:
         if self.table.key and self.random.random() < 0.2:
-            keys = [row[: len(self.table.key)] for row in self._rows()]
+            keys = [row[: len(self.table.key)] for row in self._rows(COLUMNS)]
             return {"kind": "deletes", "columns": self.table.key, "rows": keys}
-        return {"kind": "rows", "columns": COLUMNS, "rows": self._rows()}
+        columns = self.session.columns
+        return {"kind": "rows", "columns": columns, "rows": self._rows(columns)}
 
     def _upload(self, content: Json) -> str:
         call = self.call("upload", content, server=self._home)
@@ -115,11 +119,11 @@ class Writer(Client):
             )
         return uri
 
-    def _rows(self) -> list[Row]:
-        return [self._row() for _ in range(self.random.randint(1, self.table.most_rows_per_part))]
+    def _rows(self, columns: list[str]) -> list[Row]:
+        return [self._row(columns) for _ in range(self.random.randint(1, self.table.most_rows_per_part))]
 
-    def _row(self) -> Row:
-        return self.table.row(self._unique(), self.random)
+    def _row(self, columns: list[str]) -> Row:
+        return self.table.row(self._unique(), columns, self.random)
 
     def _unique(self) -> str:
         return f"{self.name}-{next(self._numbers)}"
