@@ -9,6 +9,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .failover.trial import failover
+from .failover.victim import victim
 from .faults.cluster import NODE_OPTIONS
 from .faults.kinds import KINDS
 from .faults.network import unshare
@@ -21,7 +23,7 @@ from .record import CALLS, read_calls, read_faults
 def main() -> int:
     parser = _parser()
     options = parser.parse_args()
-    if options.command in ("run", "record") and options.dir and (options.dir / CALLS).exists():
+    if options.command in ("run", "record", "failover") and options.dir and (options.dir / CALLS).exists():
         parser.error(f"Cannot record into {options.dir}: it holds a record. Give another --dir.")
     match options.command:
         case "node-options":
@@ -30,6 +32,10 @@ def main() -> int:
             record(options.dir, options.url, options.lake, options.seed, options.seconds, options.rate)
         case "judge":
             return _judge(options.dir)
+        case "victim":
+            victim(options.url, options.node)
+        case "failover":
+            return 0 if failover(options.dir.absolute(), options) else 1
         case "run":
             if options.separate:
                 unshare()
@@ -60,13 +66,18 @@ def _parser() -> argparse.ArgumentParser:
         "--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables"
     )
 
+    program = argparse.ArgumentParser(add_help=False)
+    program.add_argument(
+        "--program", type=Path, default=Path(__file__).parents[2] / "bin/tidemark", help="the tidemark command"
+    )
+
     parser = argparse.ArgumentParser(
         prog="check-history", description="Checks Tidemark's promises from outside, under faults."
     )
     commands = parser.add_subparsers(dest="command", required=True)
 
     run = commands.add_parser(
-        "run", parents=[load], help="start a cluster here, record it under faults, and judge the record"
+        "run", parents=[load, program], help="start a cluster here, record it under faults, and judge the record"
     )
     run.add_argument(
         "--dir", type=Path, help="keeps the record and the logs (default: a temporary folder, kept on failure)"
@@ -77,9 +88,6 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
     run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")
     run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
-    run.add_argument(
-        "--program", type=Path, default=Path(__file__).parents[2] / "bin/tidemark", help="the tidemark command"
-    )
 
     remote = commands.add_parser("record", parents=[load], help="record a running cluster; SIGTERM ends the load early")
     remote.add_argument("--dir", type=Path, required=True, help="receives the record")
@@ -91,6 +99,21 @@ def _parser() -> argparse.ArgumentParser:
     commands.add_parser("judge", help="judge a record").add_argument(
         "--dir", type=Path, required=True, help="holds the record"
     )
+    peak = commands.add_parser(
+        "failover", parents=[program], help="time kills and freezes of the sequencer at peak load"
+    )
+    peak.add_argument("--dir", type=Path, required=True, help="receives the record and the benchmark's report")
+    peak.add_argument("--url", action="append", help="a server that runs as a victim; give each (default: start some)")
+    peak.add_argument("--data", help="where the benchmark's files go, which the servers --allow (default: in --dir)")
+    peak.add_argument("--faults", type=int, default=10, help="the fewest kills, and the fewest freezes (default: 10)")
+    peak.add_argument("--rate", type=float, default=10, help="times the standard ingest (default: 10)")
+    peak.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws the rows")
+    peak.add_argument("bench", nargs="*", help="after --, further options of tidemark bench lookup")
+
+    harmed = commands.add_parser("victim", help="run a server, and kill or freeze it when failover's turns come")
+    harmed.add_argument("--url", required=True, help="the server's own --url")
+    harmed.add_argument("node", nargs="+", help="after --, the command that runs the server")
+
     commands.add_parser("node-options", help="print the options that make nodes do their rare work often")
     return parser
 

@@ -2,16 +2,14 @@
 
 import asyncio
 import contextlib
-import http.client
-import json
 import os
 import random
 import secrets
 import socket
-import urllib.request
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+from ..load.api import peek
 from ..record import Json
 from .disk import Disk
 from .link import Link
@@ -48,7 +46,7 @@ class Cluster:
         self.store_disk: Disk | None = None
         self._program = program
         self._folder = folder
-        self._ports = _free_ports()
+        self._ports = free_ports()
         self._cleanup = contextlib.ExitStack()
         self._minio_port: int | None = None
         self._environment = {"TIDEMARK_JAVA_OPTS": _JAVA_OPTIONS, "AWS_EC2_METADATA_DISABLED": "true"}
@@ -114,20 +112,10 @@ class Cluster:
 
 
 async def get(url: str) -> Json:
-    """An unrecorded look at the cluster. It is empty if there is no good answer within a second."""
-
-    def fetch() -> Json:
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {os.environ['TIDEMARK_TOKEN']}"})
-        try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=1) as response:
-                return dict(json.load(response))
-        except (OSError, http.client.HTTPException):
-            return {}
-
-    return await asyncio.to_thread(fetch)
+    return await asyncio.to_thread(peek, url)
 
 
-def _free_ports() -> Iterator[int]:
+def free_ports() -> Iterator[int]:
     """They lie below the ephemeral range, so no outgoing connection takes the port of a node that is down."""
     for port in range(random.randrange(10000, 19000), 20000):
         with socket.socket() as probe:

@@ -2,11 +2,13 @@
 
 import http.client
 import json
+import os
 import threading
+import urllib.request
 from urllib.parse import urlencode, urlsplit
 
 from ..record import NO_REPLY, Call, Json, Recorder, now
-from .tables import ALL_COLUMNS, public_name
+from .tables import public_name
 
 JSON_LINES = "application/x-ndjson"
 
@@ -32,15 +34,15 @@ _ROUTES = {
 
 
 class Api:
-    def __init__(self, recorder: Recorder, token: str | None) -> None:
+    def __init__(self, recorder: Recorder, columns: list[str]) -> None:
+        self._columns = columns
         self.recorder = recorder
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._thread = threading.local()
 
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
         path = "/v1/tables" + route.format(table=public_name(table), index=note.get("index"))
-        headers = self._headers | {"Accept": note.get("accept", "application/json")}
+        headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         body = None
         if kind == "upload":
             path += "?kind=" + request["kind"]
@@ -63,7 +65,7 @@ class Api:
             status, reply, end = NO_REPLY, {"failure": repr(failure)[:200]}, now()
         else:
             end = now()
-            status, reply = response.status, _decode(response, content)
+            status, reply = response.status, _decode(response, content, self._columns)
         return self.recorder.add(Call(kind, table, server, start, end, request, status, reply, note))
 
     def _connection(self, server: str, timeout: float) -> http.client.HTTPConnection:
@@ -79,7 +81,22 @@ class Api:
         return connection
 
 
-def _decode(response: http.client.HTTPResponse, content: bytes) -> Json:
+def peek(url: str) -> Json:
+    """An unrecorded look at the cluster. It is empty if there is no good answer within a second."""
+    request = urllib.request.Request(url, headers=_authorization())
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=1) as response:
+            return dict(json.load(response))
+    except (OSError, http.client.HTTPException):
+        return {}
+
+
+def _authorization() -> dict[str, str]:
+    token = os.environ.get("TIDEMARK_TOKEN")
+    return {"Authorization": f"Bearer {token}"} if token else {}
+
+
+def _decode(response: http.client.HTTPResponse, content: bytes, columns: list[str]) -> Json:
     try:
         if response.getheader("Content-Type", "").startswith(JSON_LINES):
             reply: Json = {"rows": [json.loads(line) for line in content.splitlines()]}
@@ -89,7 +106,7 @@ def _decode(response: http.client.HTTPResponse, content: bytes) -> Json:
             reply["header_instant"] = int(instant)
             reply.setdefault("instant", int(instant))
         if isinstance(reply.get("rows"), list):
-            reply["rows"] = [[row.get(name) for name in ALL_COLUMNS] for row in reply["rows"]]
+            reply["rows"] = [[row.get(name) for name in columns] for row in reply["rows"]]
             reply.pop("columns", None)
         return reply
     except ValueError:

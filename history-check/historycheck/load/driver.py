@@ -1,6 +1,5 @@
 """Runs the clients of all tables against the given servers, and leaves a record."""
 
-import os
 import signal
 import threading
 from collections.abc import Callable, Iterable
@@ -17,7 +16,7 @@ from .operator import Builder, Janitor
 from .reader import Reader
 from .recycler import recycle
 from .session import Client, GaveUp, Run, Session
-from .tables import tables
+from .tables import ALL_COLUMNS, tables
 from .writer import Writer
 
 LOAD_BEGINS = "The load begins."
@@ -27,7 +26,7 @@ _PATIENCE_SECONDS = 180
 def record(folder: Path, servers: list[str], lake: str | None, seed: int, seconds: float, rate: float) -> None:
     """SIGTERM ends the load early. The audit follows in either case."""
     recorder = Recorder(folder)
-    api = Api(recorder, os.environ.get("TIDEMARK_TOKEN"))
+    api = Api(recorder, ALL_COLUMNS)
     run = Run(api, servers, Lake(lake) if lake else None, seed, rate, deadline=now() + _PATIENCE_SECONDS)
     sessions = [Session(run, table) for table in tables(seed)]
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
