@@ -84,6 +84,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     run.add_argument("--store", choices=["s3", "folder"], default="s3", help="s3 is MinIO behind proxies (default: s3)")
     run.add_argument("--separate", action="store_true", help="give each node its own network and disk; needs root")
+    run.add_argument("--faketime", type=Path, help="libfaketimeMT.so.1, with which the nodes' clocks are moved")
     run.add_argument("--servers", type=int, default=3, help="(default: 3)")
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
     run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")

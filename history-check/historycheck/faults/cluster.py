@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ..load.api import peek
 from ..record import Json
+from .clock import Clock
 from .disk import Disk
 from .link import Link
 from .minio import BUCKET, minio
@@ -37,7 +38,7 @@ _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOu
 class Cluster:
     """If `separate`, each node has a network namespace and a disk of its own. Otherwise all are on loopback."""
 
-    def __init__(self, program: Path, folder: Path, separate: bool) -> None:
+    def __init__(self, program: Path, folder: Path, separate: bool, faketime: Path | None) -> None:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
@@ -46,6 +47,7 @@ class Cluster:
         self.store_disk: Disk | None = None
         self._program = program
         self._folder = folder
+        self._faketime = faketime
         self._ports = free_ports()
         self._cleanup = contextlib.ExitStack()
         self._minio_port: int | None = None
@@ -94,6 +96,9 @@ class Cluster:
             node.command += ["nsenter", f"--net=/run/netns/{host}"]
         elif role == "server":
             node.peer_link, node.peer_url = await self._link(_LOOPBACK, port)
+        if self._faketime:
+            node.clock = Clock(self._faketime, self._folder / f"{name}.clock")
+            node.environment |= node.clock.environment
         if self._minio_port:
             node.store_link, endpoint = await self._link(STORE if self.network else _LOOPBACK, self._minio_port)
             node.environment |= {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}

@@ -18,7 +18,8 @@ def is_possible(cluster: Cluster, kind: Kind) -> bool:
     node = cluster.servers[0]
     lacks_link = (kind.store_link and not node.store_link) or (kind.peer_link and not node.peer_link)
     lacks_network = (kind.packets or kind.process == "power") and not cluster.network
-    return not lacks_link and not lacks_network
+    lacks_clock = kind.moves_clock and not node.clock
+    return not lacks_link and not lacks_network and not lacks_clock
 
 
 @contextlib.asynccontextmanager

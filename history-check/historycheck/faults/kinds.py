@@ -1,4 +1,4 @@
-"""Every kind of fault: whom it hits, and what it does to their process, links and packets."""
+"""Every kind of fault: whom it hits, and what it does to their process, links, packets and clock."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -14,6 +14,7 @@ class Kind:
     store_link: Mode | None = None
     peer_link: Mode | None = None
     packets: Literal["peers", "one-way", "peers-and-store", "everyone"] | None = None
+    moves_clock: bool = False
 
 
 KINDS = {
@@ -37,6 +38,7 @@ KINDS = {
     "partition-halves": Kind("half", packets="peers"),
     "partition-from-store": Kind("half", packets="peers-and-store"),
     "partition-from-everyone": Kind(packets="everyone"),
+    "clock-jump": Kind(moves_clock=True),
     "power-cut": Kind(process="power"),
     "power-cut-all": Kind("all", process="power"),
     "lose-node": Kind(process="power", disk="empty"),

@@ -14,6 +14,8 @@ from .node import Node
 
 # Lengths and their weights. The longer ones outlast the retention and a lease, and then a store call's time-out.
 _SECONDS = {(1, 5): 84, (9, 14): 13, (22, 28): 3}
+# S3 refuses requests from a clock that is 15 minutes off.
+_CLOCK_SECONDS = [-600, -20, -3, 0, 3, 20, 600]
 
 
 class Nemesis:
@@ -25,7 +27,7 @@ class Nemesis:
         self._stopped: set[Node] = set()
         self._names = [name for name in names or KINDS if is_possible(cluster, KINDS[name])]
         if names and names != self._names:
-            raise SystemExit(f"Cannot make all of {names} with this --store and --separate. See docs/promises.md.")
+            raise SystemExit(f"Cannot make all of {names} with these options. See docs/history-check.md.")
         self._deck = self._deal()
 
     async def work(self, until: float, at_once: int) -> None:
@@ -50,10 +52,18 @@ class Nemesis:
             self._stopped |= claimed
             seconds = self._random.uniform(*self._random.choices(list(_SECONDS), list(_SECONDS.values()))[0])
             start = now()
+            ahead = self._move_clock(victims[0]) if kind.moves_clock else 0
             async with harm(self._cluster, kind, victims):
                 await asyncio.sleep(min(seconds, max(1, until - start)))
             self._stopped -= claimed
-            add_fault(self._folder, Fault(name, start, now(), [node.peer_url for node in victims]))
+            add_fault(self._folder, Fault(name, start, now(), [node.peer_url for node in victims], ahead))
+
+    def _move_clock(self, node: Node) -> int:
+        """It stays wrong through the faults that follow."""
+        assert node.clock
+        ahead = self._random.choice(_CLOCK_SECONDS)
+        node.clock.set_ahead(ahead)
+        return ahead
 
     async def _victims(self, kind: Kind) -> list[Node]:
         cluster = self._cluster

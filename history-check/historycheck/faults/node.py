@@ -7,6 +7,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from .clock import Clock
 from .disk import Disk
 from .link import Link
 
@@ -26,6 +27,7 @@ class Node:
     peer_link: Link | None = None
     store_link: Link | None = None
     disk: Disk | None = None
+    clock: Clock | None = None
     _process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:

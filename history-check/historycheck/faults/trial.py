@@ -17,7 +17,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     this = asyncio.current_task()
     assert this
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
-    cluster = Cluster(options.program, folder / "cluster", options.separate)
+    cluster = Cluster(options.program, folder / "cluster", options.separate, options.faketime)
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]

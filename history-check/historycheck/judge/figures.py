@@ -9,6 +9,7 @@ from ..load.tables import ADDED_TYPES
 from ..record import Call, Fault, Json
 from .builds import Build
 from .commits import Commit
+from .timeline import unix_time
 
 
 def figures(calls: list[Call], commits: list[Commit], builds: list[Build], faults: list[Fault]) -> Json:
@@ -25,6 +26,7 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "commits": len(acknowledged),
         "commits_after_unknown": sum(commit.first.unknown for commit in acknowledged),
         "commits_in_doubt": sum(commit.in_doubt for commit in commits),
+        "commits_dated_ahead": _dated_ahead(calls, acknowledged),
         "scans": sum(call.kind == "scan" and call.ok for call in calls),
         "lookups": len(lookups),
         "lookups_before_the_plan": sum(
@@ -44,6 +46,18 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "builds": Counter(last.reply["state"] for _, last in ends),
         "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
     } | _pauses(calls, acknowledged, faults)
+
+
+def _dated_ahead(calls: list[Call], acknowledged: list[Commit]) -> int:
+    """Shows that moved clocks reached the sequencers."""
+    answered = {(call.table, call.reply["instant"]): call.end for c in acknowledged if (call := c.acknowledgement)}
+    dated = {
+        (call.table, event["instant"]): unix_time(event["time"])
+        for call in calls
+        if call.kind == "timeline" and call.ok
+        for event in call.reply["events"]
+    }
+    return sum(dated[commit] > answered[commit] + 1 for commit in answered.keys() & dated.keys())
 
 
 def _takeovers(calls: list[Call]) -> int:
