@@ -141,13 +141,15 @@ class JudgeTest(unittest.TestCase):
         sample.calls["slow"].end = sample.calls["reuse"].end
         self.assert_passes(sample)
 
-    def test_an_index_may_come_back_only_if_its_creation_had_no_outcome(self) -> None:
+    def test_an_index_may_come_back_only_if_an_unguarded_creation_had_no_outcome(self) -> None:
         sample = Sample()
         sample.add("drop", "drop", {}, status("ready", 3), READY)
         sample.doctor("listing", table(11, "i", "j"))
         sample.doctor("plan j", {}, 0)
         self.assert_passes(sample)
         self.assertEqual(1, sample.verdict().figures["late_creations"])
+        sample.calls["plan j"].note = sample.calls["plan j"].note | {"seen": "id:9"}
+        self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
 
     def test_times_may_be_off_only_as_far_as_a_fault_moved_a_clock(self) -> None:
         for clock_seconds, passes in (2, False), (3, True):

@@ -43,6 +43,8 @@ class Api:
         method, route = _ROUTES[kind]
         path = "/v1/tables" + route.format(table=public_name(table), index=note.get("index"))
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
+        if "seen" in note:
+            headers["Tidemark-Seen"] = note["seen"]
         body = None
         if kind == "upload":
             path += "?kind=" + request["kind"]

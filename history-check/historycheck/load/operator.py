@@ -68,9 +68,16 @@ class Builder(Client):
         return None
 
     def _change(self, kind: str, request: Json, index: Index) -> Call:
-        while (call := self.call(kind, request, index.note())).unknown:
-            self._doubtful_names.add(index.name)
+        """Every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
+        guarded = index.build % 2
+        while (call := self.call(kind, request, index.note() | (self._seen() if guarded else {}))).unknown:
+            if not guarded:
+                self._doubtful_names.add(index.name)
         return call
+
+    def _seen(self) -> Json:
+        table = self.insist("table", {}).reply
+        return {"seen": f"{table['id']}:{table['instant']}"}
 
 
 def add_column(client: Client) -> None:
