@@ -25,6 +25,8 @@ def main() -> int:
     options = parser.parse_args()
     if options.command in ("run", "record", "failover") and options.dir and (options.dir / CALLS).exists():
         parser.error(f"Cannot record into {options.dir}: it holds a record. Give another --dir.")
+    if options.command == "failover" and bool(options.url) != bool(options.data):
+        parser.error("Cannot use only one of --url and --data. Give both, or neither to start a cluster here.")
     match options.command:
         case "node-options":
             print(*NODE_OPTIONS)
@@ -105,7 +107,8 @@ def _parser() -> argparse.ArgumentParser:
     )
     peak.add_argument("--dir", type=Path, required=True, help="receives the record and the benchmark's report")
     peak.add_argument("--url", action="append", help="a server that runs as a victim; give each (default: start some)")
-    peak.add_argument("--data", help="where the benchmark's files go, which the servers --allow (default: in --dir)")
+    peak.add_argument("--data", help="with --url, a place for the benchmark's files that the servers --allow")
+    peak.add_argument("--store", choices=["s3", "folder"], default="folder", help="with no --url (default: folder)")
     peak.add_argument("--faults", type=int, default=10, help="the fewest kills, and the fewest freezes (default: 10)")
     peak.add_argument("--rate", type=float, default=10, help="times the standard ingest (default: 10)")
     peak.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws the rows")

@@ -1,6 +1,8 @@
-"""A cluster on this machine with the default settings and a folder store, whose servers run as victims."""
+"""The cluster that `tidemark cluster up` makes on this machine, with its servers run as victims."""
 
 import contextlib
+import json
+import os
 import subprocess
 import sys
 import time
@@ -8,30 +10,33 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from ..faults.cluster import free_ports
+from ..faults.minio import BUCKET, minio
 from ..load.api import peek
-
-_ROLES = ["server"] * 3 + ["worker"]
 
 
 @contextlib.contextmanager
-def local_cluster(program: Path, folder: Path, data: str) -> Iterator[list[str]]:
-    """Yields the servers' URLs."""
-    folder.mkdir(parents=True)
-    Path(data).mkdir(parents=True, exist_ok=True)
-    servers = []
+def local_cluster(program: Path, folder: Path, store: str) -> Iterator[tuple[list[str], str]]:
+    """Yields the servers' URLs, and the place for the benchmark's files."""
+    (folder / "data").mkdir(parents=True)
+    data, up = str(folder / "data"), ["cluster", "up", f"--dir={folder}", "--servers=3", "--workers=1"]
     with contextlib.ExitStack() as cleanup:
-        for role, port in zip(_ROLES, free_ports()):
-            url = f"http://127.0.0.1:{port}"
-            command = [str(program), "node", f"--role={role}", f"--store={folder / 'store'}", f"--allow={data}"]
-            command += [f"--listen=127.0.0.1:{port}", f"--dir={folder / str(port)}"]
-            if role == "server":
-                command = [sys.executable, "-m", "historycheck", "victim", f"--url={url}", "--", *command]
-                servers.append(url)
-            log = cleanup.enter_context(open(folder / f"{role}-{port}.log", "wb"))
+        if store == "s3":
+            os.environ |= cleanup.enter_context(minio(folder, next(free_ports())))
+            os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+            data, up = f"s3://{BUCKET}/data", [*up, f"--store=s3://{BUCKET}/tidemark"]
+        for arguments in [*up, f"--allow={data}"], ["cluster", "down", f"--dir={folder}"]:
+            subprocess.run([program, *arguments], stdout=subprocess.DEVNULL, check=True)
+        servers = []
+        for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
+            command = node["command"]
+            if node["role"] == "server":
+                command = [sys.executable, "-m", "historycheck", "victim", f"--url={node['url']}", "--", *command]
+                servers.append(node["url"])
+            log = cleanup.enter_context(open(folder / "logs" / f"{node['name']}.log", "ab"))
             cleanup.callback(cleanup.enter_context(subprocess.Popen(command, stdout=log, stderr=log)).terminate)
         deadline = time.monotonic() + 120
         while not all(peek(f"{url}/health") for url in servers):
             if time.monotonic() > deadline:
-                raise SystemExit(f"Cannot start the servers. See the logs in {folder}.")
+                raise SystemExit(f"Cannot start the servers. See {folder / 'logs'}.")
             time.sleep(0.2)
-        yield servers
+        yield servers, data

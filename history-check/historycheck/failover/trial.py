@@ -23,9 +23,8 @@ _SPARE_TURNS = 4
 
 def failover(folder: Path, options: Namespace) -> bool:
     """Returns whether the promise held."""
-    data = options.data or str(folder / "data")
-    cluster = local_cluster(options.program, folder / "cluster", data)
-    with contextlib.nullcontext(options.url) if options.url else cluster as servers:
+    cluster = local_cluster(options.program, folder / "cluster", options.store)
+    with contextlib.nullcontext((options.url, options.data)) if options.url else cluster as (servers, data):
         report = _record(folder, servers, data, options)
     results = pauses(read_calls(folder), read_faults(folder))
     missed = misses(results, options.faults, options.rate * _STANDARD_COMMITS_PER_SECOND)
@@ -39,8 +38,19 @@ def failover(folder: Path, options: Namespace) -> bool:
         }
         for kind in FAULT_SECONDS
     }
-    print(json.dumps({"passed": not missed, "faults": len(results), "longest_pause_seconds": worst}))
+    print(
+        json.dumps({"passed": not missed, "faults": len(results), "longest_pause_seconds": worst} | _latencies(report))
+    )
     return not missed
+
+
+def _latencies(report: Json) -> Json:
+    """The benchmark's own clients also call the harmed server, and include their wait for it."""
+    return {
+        name: latency
+        for window in report.get("windows", [])
+        for name, latency in [("write_ms", window["commit_ms"]["write"]), ("key_lookup_ms", window["lookups"][0]["ms"])]
+    }
 
 
 def _record(folder: Path, servers: list[str], data: str, options: Namespace) -> Json:
