@@ -32,6 +32,7 @@ def pauses(calls: list[Call], faults: list[Fault]) -> list[Json]:
                 "commits": _longest_gap(acknowledged, start, end),
                 "writers": _longest_gap(written, start, end),
                 "lookups": max(_longest_gap(times, start, end) for times in answers),
+                "harmed_server": _longest_gap([c.end for c in lookups if c.server in fault.nodes], start, end),
                 "other_servers": len(serving),
                 "commits_per_second": round(sum(start <= time < end for time in written) / (end - start), 1),
             }
