@@ -27,7 +27,7 @@ class Watch:
 
     def run(self, turn_count: int) -> list[Fault]:
         """Returns the faults that it saw happen."""
-        loops = [(_PROBE_SECONDS, self._commit), (1, self._read_timeline)]
+        loops = [(_PROBE_SECONDS, self._commit), (1, self._read_timeline), (10, self._clean)]
         loops += [(_PROBE_SECONDS, partial(self._look_up, server)) for server in self._servers]
         builder = threading.Thread(target=self._build)
         for thread in builder, *(threading.Thread(target=self._repeat, args=loop) for loop in loops):
@@ -66,6 +66,10 @@ class Watch:
 
     def _read_timeline(self) -> None:
         self._call("timeline", {"limit": 1000})
+
+    def _clean(self) -> None:
+        """Dropped builds would fill the store between two of the cluster's own rounds."""
+        self._call("clean", {}, timeout=60)
 
     def _build(self) -> None:
         while not self._done.is_set():
