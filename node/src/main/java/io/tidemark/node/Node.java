@@ -34,6 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,9 +86,14 @@ public final class Node implements AutoCloseable {
 
     private void assemble(NodeOptions options) {
         Security security = options.security();
-        Settings settings = options.settings();
         SystemScheduler scheduler = new SystemScheduler();
         stops.push(scheduler::close);
+        // A start is mostly the loading of classes, and each of these has a library of its own.
+        CompletableFuture<Settings> parsing = scheduler.fork(options::settings);
+        CompletableFuture<HttpTransport> connecting = scheduler.fork(() -> new HttpTransport(security));
+        stops.push(() -> connecting.thenAccept(HttpTransport::close));
+        CompletableFuture<ClusterStore> opening = scheduler.fork(() -> Stores.open(options.storeConfig()));
+        stops.push(() -> opening.thenAccept(ClusterStore::close));
         NodeMetrics metrics = new NodeMetrics();
         stops.push(metrics::close);
 
@@ -96,11 +102,10 @@ public final class Node implements AutoCloseable {
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
-        HttpTransport transport = new HttpTransport(security);
-        stops.push(transport::close);
+        Settings settings = scheduler.await(parsing);
+        HttpTransport transport = scheduler.await(connecting);
 
-        ClusterStore cluster = Stores.open(options.storeConfig());
-        stops.push(cluster::close);
+        ClusterStore cluster = scheduler.await(opening);
         StoreProbe.check(cluster, scheduler);
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
