@@ -54,7 +54,10 @@ public final class Table {
     public TableWriter writer(ObjectStore clusterStore) {
         TableSpec first = spec();
         return new TableWriter(
-                this, first.schema(), new StoreUploader(clusterStore, scheduler, first, this::spec), scheduler);
+                this,
+                first.schema(),
+                new StoreUploader(clusterStore, scheduler, first, () -> spec("?known=" + Call.escape(first.id()))),
+                scheduler);
     }
 
     /**
@@ -176,7 +179,11 @@ public final class Table {
     }
 
     TableSpec spec() {
-        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
+        return spec("");
+    }
+
+    private TableSpec spec(String query) {
+        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec" + query)));
     }
 
     private Call commitCall(String requestId, ObjectNode body) {

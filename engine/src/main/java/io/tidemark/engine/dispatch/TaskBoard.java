@@ -63,7 +63,11 @@ public final class TaskBoard {
         Ticket ticket = new Ticket(group, task);
         synchronized (this) {
             ticket.queued = true;
-            queue(group.lane).addLast(ticket);
+            if (group.brief) {
+                queue(group.lane).addFirst(ticket);
+            } else {
+                queue(group.lane).addLast(ticket);
+            }
             dispatch();
         }
         return ticket.result;

@@ -10,11 +10,18 @@ public final class TaskGroup {
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
     final Lane lane;
+    final boolean brief;
     private long finished;
     private long totalNanos;
 
     public TaskGroup(Lane lane) {
+        this(lane, false);
+    }
+
+    /** @param brief a few short tasks, which go ahead of a lane's long rounds */
+    public TaskGroup(Lane lane, boolean brief) {
         this.lane = lane;
+        this.brief = brief;
     }
 
     void finished(long nanos) {

@@ -130,7 +130,9 @@ final class RunUpkeep {
             return Run.merged(inputs, List.of());
         }
         long rows = inputs.stream().mapToLong(Run::rows).sum();
-        TaskGroup tasks = new TaskGroup(rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP);
+        TaskGroup tasks = rows <= 4 * term.settings().smallRunRows()
+                ? new TaskGroup(Lane.QUICK)
+                : new TaskGroup(Lane.UPKEEP, rows <= 4 * term.settings().taskRows());
         List<Cut> cuts = MergePlan.cuts(
                 index.layout(),
                 inputs,

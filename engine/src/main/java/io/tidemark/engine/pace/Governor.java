@@ -12,8 +12,8 @@ import java.util.Map;
 public final class Governor {
     private static final double LEAST_RATE = 200;
     private static final double LEAST_BUILD_RATE_PER_SLOT = 10;
-    /** Settling, compaction and merging together need about one and a half times the load of the commits themselves. */
-    private static final double UPKEEP_PER_INGEST = 2;
+    /** Settling, compaction, merging and cleanup together need nearly three times the load of the commits themselves. */
+    private static final double UPKEEP_PER_INGEST = 3;
 
     /** A quick task reads about one object for each commit, so this spreads it over half the time until the next. */
     private static final double QUICK_RATE_PER_WRITE = 2;

@@ -121,6 +121,20 @@ public final class Server implements AutoCloseable {
         return findTable(name).orElseThrow(() -> noSuchTable(name));
     }
 
+    /**
+     * As {@link #table}, for a writer that knows the table and only wants news of its indexes. The sequencer has those
+     * first, so it does not ask the store. If it was deposed a moment ago, the writer is merely a straggler.
+     */
+    public TableState tableForWriter(String name, String knownId) {
+        HostedTable table = open(name);
+        TableState known = table.known();
+        return known.id().equals(knownId)
+                        && !known.header().dropped()
+                        && table.succession().leadership().isPresent()
+                ? known
+                : table(name);
+    }
+
     /** The tables as this server last saw them, with no request to the store. */
     public List<TableState> knownTables() {
         return tables.named().stream()

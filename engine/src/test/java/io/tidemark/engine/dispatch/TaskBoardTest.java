@@ -81,6 +81,14 @@ class TaskBoardTest {
     }
 
     @Test
+    void briefTasksGoAheadOfALongRound() {
+        submit(Lane.UPKEEP, 30);
+        CompletableFuture<Result> brief = board.submit(TASK, new TaskGroup(Lane.UPKEEP, true));
+        finish("worker", poll("worker"));
+        assertThat(brief).isDone();
+    }
+
+    @Test
     void aTaskWhoseCopyIsSlowTooRunsAThirdTimeAndNoMore() {
         submit(Lane.BUILD, 1);
         Map<String, Set<Long>> running = new TreeMap<>(

@@ -33,18 +33,23 @@ record WriteRoutes(
 
     List<Route> routes() {
         return List.of(
-                Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange))),
+                Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange)))
+                        .withQuery("known"),
                 Route.json("POST", Paths.TABLE + "/parts", Lane.UPLOAD, exchange -> Map.of("part", upload(exchange)))
                         .withQuery("kind"),
                 Route.json("POST", Paths.TABLE + "/commits", Lane.COMMIT, this::commit));
     }
 
     private TableSpec spec(Exchange exchange) {
-        return server.table(Paths.table(exchange)).spec();
+        String name = Paths.table(exchange);
+        return exchange.query("known")
+                .map(id -> server.tableForWriter(name, id))
+                .orElseGet(() -> server.table(name))
+                .spec();
     }
 
     private String upload(Exchange exchange) {
-        TableSpec table = spec(exchange);
+        TableSpec table = server.table(Paths.table(exchange)).spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");

@@ -197,6 +197,8 @@ paths:
     get:
       operationId: getSpec
       summary: What the Java client needs to write parts straight to the store
+      parameters:
+        - {name: known, in: query, schema: {type: string}}
       responses:
         "200":
           description: The client's TableSpec
