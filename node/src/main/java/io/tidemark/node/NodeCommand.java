@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.client.warm.PartWarmUp;
 import io.tidemark.core.TidemarkException;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -49,6 +50,9 @@ public final class NodeCommand implements Callable<Integer> {
                 Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
             }
             node = Node.start(options);
+            if (options.role.serves()) {
+                PartWarmUp.start();
+            }
         } catch (TidemarkException e) {
             LoggerFactory.getLogger(Node.class).error("{}", e.getMessage());
             return 1;
