@@ -26,7 +26,7 @@ final class PieceWriter {
             int from = next;
             if (bufferedBytes == 0) {
                 long likelyToFit = sortBytes * keys.count() / sorter.memoryFor(keys, 0, keys.count());
-                sorter.reserve((int) Math.min(totalRows - rows, likelyToFit), keys);
+                sorter.reserve((int) Math.min(roundedUp(totalRows - rows), likelyToFit), keys);
             }
             next = Search.first(
                     from, keys.count(), row -> bufferedBytes + sorter.memoryFor(keys, from, row + 1) > sortBytes);
@@ -39,6 +39,12 @@ final class PieceWriter {
             bufferedBytes += sorter.memoryFor(keys, from, next);
             rows += next - from;
         }
+    }
+
+    /** To one of two sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */
+    private static long roundedUp(int count) {
+        long step = Math.max(1, Integer.highestOneBit(count) / 2);
+        return (count + step - 1) / step * step;
     }
 
     int rows() {

@@ -33,7 +33,7 @@ public final class KeySort {
     /** Key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. The bytes are {@link PaddedBytes padded}. */
     public void sort(byte[] bytes, int[] offsets, int count) {
         if (records.length < count) {
-            records = new long[count + count / 16];
+            records = new long[offsets.length];
         }
         if (count == 0) {
             return;
