@@ -43,6 +43,8 @@ run_node() {
 case $part in
   store)
     mkdir -p "$2/$(bucket "$1")"
+    # MinIO allocates about 1 MiB a request, and by default spends much of its time collecting that.
+    export GOGC=${GOGC:-1000} GOMEMLIMIT=${GOMEMLIMIT:-2GiB}
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
       MINIO_CALLHOME_ENABLE=off exec minio server --quiet --address "$1" "$2"
     ;;
