@@ -10,7 +10,7 @@ import java.util.Map;
 /**
  * The pace and size of background work. None of it affects an answer.
  *
- * @param upkeepMillis between rounds of settling and compaction
+ * @param upkeepMillis between rounds of settling and compaction; it grows in step with a table of over 256 x taskRows
  * @param cleanMillis between rounds of cleanup; a short retention shortens it
  * @param checkpointSlots the least number of log slots between checkpoints
  * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times

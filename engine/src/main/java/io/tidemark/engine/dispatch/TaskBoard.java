@@ -48,6 +48,7 @@ public final class TaskBoard {
     private final Governor governor;
     private int slots;
     private long reservedUntilNanos;
+    private int usefulUpkeepTasks = Integer.MAX_VALUE;
     private long nextLeaseId;
 
     public TaskBoard(Scheduler scheduler) {
@@ -159,6 +160,7 @@ public final class TaskBoard {
         if (!queue(Lane.BUILD).isEmpty()) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
+        usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
         dispatch();
         announcePace();
     }
@@ -259,9 +261,12 @@ public final class TaskBoard {
 
     /** A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall it. */
     private int allowedTasks(Lane lane) {
-        return lane == Lane.UPKEEP && scheduler.nanoTime() - reservedUntilNanos < 0
-                ? Math.ceilDiv(slots, buildSlotsPerUpkeepSlot() + 1)
-                : Integer.MAX_VALUE;
+        if (lane != Lane.UPKEEP) {
+            return Integer.MAX_VALUE;
+        }
+        return scheduler.nanoTime() - reservedUntilNanos < 0
+                ? Math.min(usefulUpkeepTasks, Math.ceilDiv(slots, buildSlotsPerUpkeepSlot() + 1))
+                : usefulUpkeepTasks;
     }
 
     /** A build that waits for its pace gains nothing from more slots. */

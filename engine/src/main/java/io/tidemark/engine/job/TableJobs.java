@@ -11,6 +11,7 @@ public final class TableJobs {
     /** Tiny commits make a round long too, and the pause after a long round would make the next one longer still. */
     private static final int LONG_TAIL_COMMITS = 2500;
 
+    private static final int TASKS_OF_A_HUGE_TABLE = 256;
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     private final Term term;
@@ -35,7 +36,7 @@ public final class TableJobs {
             Tail tail = term.state().tail();
             boolean tailIsLong = tail.keyCount() >= term.settings().settleKeys()
                     || tail.commits().size() >= LONG_TAIL_COMMITS;
-            if (compactRounds.due(Duration.ofMillis(term.settings().upkeepMillis())) || (tailIsLong && unsettled())) {
+            if (compactRounds.due(upkeepInterval()) || (tailIsLong && unsettled())) {
                 compact(Effort.BACKGROUND);
             }
         });
@@ -66,6 +67,13 @@ public final class TableJobs {
                 checkpoints.replaceLog();
             }
         });
+    }
+
+    /** However few its keys, a round passes over the whole key column or index, so a huge table has fewer. */
+    private Duration upkeepInterval() {
+        double size = (double) term.state().files().live().rows()
+                / (TASKS_OF_A_HUGE_TABLE * term.settings().taskRows());
+        return Duration.ofMillis((long) (term.settings().upkeepMillis() * Math.max(1, size)));
     }
 
     private boolean unsettled() {

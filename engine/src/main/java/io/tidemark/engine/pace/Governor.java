@@ -23,6 +23,8 @@ public final class Governor {
     private static final double INGEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
     private static final double WRITES_PER_SECOND_OF_FULL_WEIGHT = 8;
+    private static final double AMPLE_RATE_PER_TASK = 100;
+    private static final int LEAST_UPKEEP_TASKS = 4;
     private static final int MOST_TABLES = 256;
 
     private final Map<String, UsualLatency> usualByTable = new LinkedHashMap<>(16, 0.75f, true);
@@ -81,6 +83,18 @@ public final class Governor {
     /** Whether the pace, and not a slow worker, explains a long task. */
     public boolean limits(Lane lane, long nowNanos) {
         return lane != Lane.QUICK && (lane == Lane.BUILD ? build : upkeep).limiting(nowNanos);
+    }
+
+    /**
+     * How many upkeep tasks may run until the next call, a moment later. More would share the same rate, and only hold their
+     * slots for longer: a build would find none.
+     */
+    public int usefulUpkeepTasks(int running, long nowNanos) {
+        if (!paced(nowNanos)) {
+            return Integer.MAX_VALUE;
+        }
+        double useful = upkeep.limiting(nowNanos) ? upkeep.rate() / AMPLE_RATE_PER_TASK : running * 1.125 + 1;
+        return (int) Math.max(LEAST_UPKEEP_TASKS, useful);
     }
 
     public double buildShare(long nowNanos) {

@@ -94,6 +94,10 @@ final class LaneRate {
         rate = Math.max(floor, rate * Math.exp(step * weight));
     }
 
+    double rate() {
+        return rate;
+    }
+
     double ratePerTask() {
         return rate / Math.max(1, tasks);
     }

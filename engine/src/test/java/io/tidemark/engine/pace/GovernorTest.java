@@ -75,6 +75,16 @@ class GovernorTest {
         assertThat(governor.pace(now).upkeep()).isGreaterThan(1.5 * LOAD * 1000 / gapMillis);
     }
 
+    @Test
+    void upkeepTakesOnlyTheSlotsThatItsPaceCanUse() {
+        assertThat(governor.usefulUpkeepTasks(0, now)).isGreaterThan(1000);
+        idle(60, 1);
+        assertThat(governor.usefulUpkeepTasks(0, now)).isEqualTo(4);
+        assertThat(governor.usefulUpkeepTasks(40, now)).isBetween(41, 50);
+        governor.held(Lane.UPKEEP, 1, now);
+        assertThat(governor.usefulUpkeepTasks(40, now)).isEqualTo(4);
+    }
+
     private void idle(int seconds, double slowdown) {
         for (long end = now + seconds * 1000 * MILLI; now < end; ) {
             write(slowdown);
