@@ -1,17 +1,41 @@
 #!/usr/bin/env bash
-# The experiments of docs/performance/ingest.md, for a machine with 32 CPUs. A folder one and a MinIO one can run side by side.
+# Runs one experiment of docs/performance/ingest.md. It needs 14 cores, 35 GB of memory and 50 GB of disk.
+# Usage: ingest.sh narrow|wide folder|minio|minio-delay 1|10 [more flags of the benchmark]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
-build=("$tidemark" bench build --seed "${SEED:-31}" --together --idle-seconds 30 --checks 20 --server-heap-mib 8000 --worker-heap-mib 9000)
-folder=(taskset -c 8-15 "${build[@]}" --cpus 0-7 --rows 200000000 --data /var/tmp/shipments --dir /var/tmp)
-minio=(taskset -c 27-31 "${build[@]}" --cpus 16-21 --minio --minio-cpus 22-26 --rows 100000000 --data /dev/shm/shipments --dir /dev/shm)
+disk=${BENCH_DISK:-/var/tmp/tidemark-ingest}
+memory=${BENCH_DIR:-/dev/shm/tidemark-ingest}
+table=$1 store=$2 rate=$3
+shift 3
+mkdir -p "$disk" "$memory"
+export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms4g -Xmx4g}
 
-case ${1:-} in
-  folder-quiet) exec "${folder[@]}" --quiet ;;
-  folder) exec "${folder[@]}" --rate 10 ;;
-  folder-unaware) exec "${folder[@]}" --rate 10 --unaware-percent 100 ;;
-  minio-quiet) exec "${minio[@]}" --quiet ;;
-  minio) exec "${minio[@]}" --rate 10 ;;
-  minio-delay) exec "${minio[@]}" --store-delay ;;
-  *) echo "usage: $0 folder|folder-unaware|folder-quiet|minio|minio-delay|minio-quiet" >&2 && exit 2 ;;
+# The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
+flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 30 --min-commits "${MIN_COMMITS:-2000}"
+  --server-heap-mib 4000 --worker-heap-mib 5000)
+
+case $table/$store in
+  narrow/folder) flags+=(--rows 300000000) ;;
+  narrow/minio*) flags+=(--rows 100000000) ;;
+  # Full commits of wide rows would come to 150 GB before there were enough of them for a p99.
+  wide/*) flags+=(--table wide --rows 1500000 --rows-per-commit $((rate == 1 ? 900 : 300))) ;;
+  *) echo "Unknown table '$table' or store '$store'" >&2 && exit 2 ;;
 esac
+
+# The CPUs of the nodes, of the writers and of MinIO. At the standard rate a folder and a MinIO experiment fit side by side.
+case $store/$rate in
+  folder/10) nodes=0-7 writers=8-13 ;;
+  folder/1) nodes=0-3 writers=4-5 ;;
+  minio*/10) nodes=0-4 writers=9-13 minio=5-8 ;;
+  minio*/1) nodes=6-9 writers=12-13 minio=10-11 ;;
+  *) echo "Unknown store '$store' or rate '$rate'" >&2 && exit 2 ;;
+esac
+
+if [[ $store == folder ]]; then
+  flags+=(--dir "$disk" --data "$disk/data")
+else
+  flags+=(--dir "$memory" --data "$memory/data" --minio --minio-cpus "$minio")
+fi
+[[ $store != minio-delay ]] || flags+=(--store-delay)
+
+exec taskset -c "$writers" "$tidemark" bench build "${flags[@]}" --cpus "$nodes" "$@"
