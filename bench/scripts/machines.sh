@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
 # Runs one machine's part of a benchmark on separate machines, in the foreground: see docs/performance/scale.md.
-# Usage: machines.sh --log HOST:PORT --stores HOST:PORT,... [--servers HOST:PORT,...] [--workers HOST:PORT,...] PART
-#   store HOST:PORT DIR            the MinIO of the log, or of a share of the data
+# Usage: machines.sh --log HOST:PORT --stores LIST [--uploads LIST] [--servers LIST] [--workers LIST] PART
+# where a LIST is HOST:PORT,... and PART is one of
+#   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
 #   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
 #   generate|build|job [FLAG]      that benchmark
 # Every machine needs the same AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and TIDEMARK_TOKEN.
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
-stores=() servers=() workers=()
+stores=() uploads=() servers=() workers=()
 while [[ ${1:?Name a part} == --* ]]; do
   case $1 in
     --log) log=$2 ;;
     --stores) IFS=, read -ra stores <<<"$2" ;;
+    --uploads) IFS=, read -ra uploads <<<"$2" ;;
     --servers) IFS=, read -ra servers <<<"$2" ;;
     --workers) IFS=, read -ra workers <<<"$2" ;;
     *) echo "Unknown flag '$1'" >&2 && exit 2 ;;
@@ -33,6 +35,11 @@ for store in "${stores[@]}"; do
   [[ $store == "${stores[0]}" ]] || node+=(--data-store "$(place "$store" "$prefix")")
   node+=(--allow "$(place "$store" files)")
   bench+=(--data "$(place "$store" files)")
+done
+incoming=()
+for store in "${uploads[@]}"; do
+  node+=(--upload-store "$(place "$store" "$prefix")" --allow "$(place "$store" files)")
+  incoming+=(--incoming "$(place "$store" files)")
 done
 
 run_node() {
@@ -57,7 +64,7 @@ case $part in
     ;;
   build | job)
     TIDEMARK_JAVA_OPTS="-XX:MaxRAMPercentage=60 -XX:+UseZGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" \
-      "${servers[@]/#/--url=http://}" "${workers[@]/#/--worker-url=http://}" "$@"
+      "${incoming[@]}" "${servers[@]/#/--url=http://}" "${workers[@]/#/--worker-url=http://}" "$@"
     ;;
   *)
     echo "Unknown part '$part'" >&2

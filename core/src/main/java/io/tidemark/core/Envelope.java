@@ -14,6 +14,16 @@ public record Envelope(String magic, int version) {
     public static final int HEADER_BYTES = 5;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
 
+    /** The one whose version the bytes claim, or else the last, whose {@link #open} then says what is wrong. */
+    public static Envelope versionOf(byte[] sealed, Envelope... versions) {
+        for (Envelope envelope : versions) {
+            if (sealed.length >= HEADER_BYTES && sealed[HEADER_BYTES - 1] == envelope.version) {
+                return envelope;
+            }
+        }
+        return versions[versions.length - 1];
+    }
+
     public byte[] seal(byte[] body) {
         ByteBuffer sealed = ByteBuffer.allocate(body.length + OVERHEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         sealed.put(magic.getBytes(StandardCharsets.US_ASCII))

@@ -37,6 +37,12 @@ public final class NodeOptions {
     @Option(names = "--data-store", paramLabel = "URI", description = "For a new cluster: a further store for data.")
     private List<String> dataStores = new ArrayList<>();
 
+    @Option(
+            names = "--upload-store",
+            paramLabel = "URI",
+            description = "For a new cluster: a store for writers' uploads alone.")
+    private List<String> uploadStores = new ArrayList<>();
+
     @Option(names = "--allow", paramLabel = "URI", description = "A place from which files may be imported.")
     private List<String> allowed = new ArrayList<>();
 
@@ -107,7 +113,8 @@ public final class NodeOptions {
         return new StoreConfig(
                 StoreConfig.address(store),
                 logStore == null ? null : StoreConfig.address(logStore),
-                addresses(dataStores));
+                addresses(dataStores),
+                addresses(uploadStores));
     }
 
     List<URI> allowed() {

@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** A cluster's stores seen as one: each location goes to the store that the layout gives it. */
 public final class ClusterStore implements ObjectStore {
     private static final String TABLES = "tables/";
+    private static final String UPLOADS = "/uploads/";
     private static final String INCOMING = "incoming/";
     private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
 
     private final StoreConfig config;
     private final List<ObjectStore> members;
     private final List<ObjectStore> data;
+    private final List<ObjectStore> uploads;
+    private final List<ObjectStore> holdingTables;
     private final ObjectStore main;
     private final ObjectStore log;
     private final ImportSources imports;
@@ -31,6 +34,8 @@ public final class ClusterStore implements ObjectStore {
         this.config = config;
         members = config.addresses().stream().map(stores).toList();
         data = members.subList(0, 1 + config.data().size());
+        holdingTables = members.subList(0, data.size() + config.uploads().size());
+        uploads = config.uploads().isEmpty() ? data : holdingTables.subList(data.size(), holdingTables.size());
         main = stores.apply(config.main());
         log = stores.apply(Objects.requireNonNullElse(config.log(), config.main()));
         imports = new ImportSources(config, stores);
@@ -86,7 +91,7 @@ public final class ClusterStore implements ObjectStore {
         if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
             return holder(folder).list(folder, limit);
         }
-        return (folder.isEmpty() ? members : data)
+        return (folder.isEmpty() ? members : holdingTables)
                 .stream()
                         .flatMap(store -> store.list(folder, limit).stream()
                                 .filter(info ->
@@ -121,7 +126,9 @@ public final class ClusterStore implements ObjectStore {
 
     private ObjectStore holder(String location) {
         if (location.startsWith(TABLES)) {
-            return data.size() == 1 ? main : data.get(dataStoreIndex(location, data.size()));
+            List<ObjectStore> sharing =
+                    location.startsWith(UPLOADS, location.indexOf('/', TABLES.length())) ? uploads : data;
+            return sharing.get(sharing.size() == 1 ? 0 : dataStoreIndex(location, sharing.size()));
         }
         if (Locations.isUri(location)) {
             return imports.storeOf(location);

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
@@ -28,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * layout/claim      = envelope("TMCL", 1, utf8(clusterId " " role))     in every store; role = main | data-N | log
  * layout/descriptor = envelope("TMLY", 1, json({"log": uri | null, "data": [uri]}))     in the main store
+ *                   | envelope("TMLY", 2, json({"log": uri | null, "data": [uri], "uploads": [uri]}))
  * </pre>
  *
- * The claims are written first. Once there is a descriptor, a store without its claim was emptied or is the wrong one.
+ * Version 2 is written only if there are upload stores, whose roles go on from the data stores'. The claims are written first. Once there is a descriptor, a store without its claim was emptied or is the wrong one.
  */
 final class LayoutDescriptor {
     static final String FOLDER = "layout/";
@@ -38,17 +40,21 @@ final class LayoutDescriptor {
     private static final String DESCRIPTOR = FOLDER + "descriptor";
     private static final Envelope CLAIM_FORMAT = new Envelope("TMCL", 1);
     private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
+    private static final Envelope WITH_UPLOADS_FORMAT = new Envelope("TMLY", 2);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The main address is left out, as nodes may know that store by different names. */
-    record Stored(@Nullable URI log, List<URI> data) {}
+    record Stored(
+            @Nullable URI log,
+            List<URI> data,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads) {}
 
     private LayoutDescriptor() {}
 
     /** Returns the cluster's layout, and records the wanted one if there is none yet. */
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
         ObjectStore main = stores.apply(wanted.main());
-        if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT).isEmpty()) {
+        if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).isEmpty()) {
             requireDistinct(wanted);
             main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
             checkClaims(wanted, stores, true);
@@ -88,8 +94,9 @@ final class LayoutDescriptor {
         String mainClaim =
                 load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> unclaimed(config.main()));
         if (!mainClaim.endsWith(" main")) {
-            throw ErrorCode.INVALID.error("Cannot open " + config.main()
-                    + ": it is a log or data store of a cluster. Give the address of that cluster's main store.");
+            throw ErrorCode.INVALID.error(
+                    "Cannot open " + config.main()
+                            + ": it is a log, data or upload store of a cluster. Give the address of that cluster's main store.");
         }
         String clusterId = mainClaim.substring(0, mainClaim.indexOf(' '));
         List<URI> addresses = config.addresses();
@@ -114,10 +121,11 @@ final class LayoutDescriptor {
                 "it is missing, so this store was emptied or is not the one the cluster uses");
     }
 
-    private static Optional<String> load(ObjectStore store, String key, Envelope format) {
+    private static Optional<String> load(ObjectStore store, String key, Envelope... versions) {
         try {
+            byte[] sealed = store.get(key);
             return Optional.of(StandardCharsets.UTF_8
-                    .decode(format.open(store.get(key), store.uriOf(key)))
+                    .decode(Envelope.versionOf(sealed, versions).open(sealed, store.uriOf(key)))
                     .toString());
         } catch (MissingObjectException e) {
             return Optional.empty();
@@ -130,18 +138,19 @@ final class LayoutDescriptor {
 
     private static byte[] encode(StoreConfig config) {
         try {
-            return DESCRIPTOR_FORMAT.seal(JSON.writeValueAsBytes(new Stored(config.log(), config.data())));
+            return (config.uploads().isEmpty() ? DESCRIPTOR_FORMAT : WITH_UPLOADS_FORMAT)
+                    .seal(JSON.writeValueAsBytes(new Stored(config.log(), config.data(), config.uploads())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private static StoreConfig decode(URI address, ObjectStore main) {
-        String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT)
+        String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT)
                 .orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
         try {
             Stored stored = JSON.readValue(json, Stored.class);
-            return new StoreConfig(address, stored.log(), stored.data());
+            return new StoreConfig(address, stored.log(), stored.data(), stored.uploads());
         } catch (IOException e) {
             throw new DamagedObjectException(main.uriOf(DESCRIPTOR), "it is not a store layout", e);
         }
@@ -149,6 +158,7 @@ final class LayoutDescriptor {
 
     private static String describe(StoreConfig config) {
         return (config.log() == null ? "no log store" : "the log store " + config.log()) + " and "
-                + (config.data().isEmpty() ? "no further data stores" : "the data stores " + config.data());
+                + (config.data().isEmpty() ? "no further data stores" : "the data stores " + config.data())
+                + (config.uploads().isEmpty() ? "" : ", and the upload stores " + config.uploads());
     }
 }

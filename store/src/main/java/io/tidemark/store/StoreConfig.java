@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.s3.S3Address;
 import java.net.URI;
@@ -17,14 +18,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param log holds the logs, the catalog and the list of nodes in place of {@code main}
  * @param data further stores, which share the tables' objects with {@code main}
+ * @param uploads if there are any, they alone share what writers upload, so that builds do not slow their puts
  */
-public record StoreConfig(URI main, @Nullable URI log, List<URI> data) {
+public record StoreConfig(
+        URI main,
+        @Nullable URI log,
+        List<URI> data,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads) {
     public StoreConfig {
         main = address(main);
         log = log == null ? null : address(log);
-        data = data == null
-                ? List.of()
-                : data.stream().map(StoreConfig::address).toList();
+        data = inOneSpelling(data);
+        uploads = inOneSpelling(uploads);
+    }
+
+    public StoreConfig(URI main, @Nullable URI log, List<URI> data) {
+        this(main, log, data, List.of());
     }
 
     /** Starts a cluster on one store, or joins whatever layout that store records. */
@@ -53,9 +62,15 @@ public record StoreConfig(URI main, @Nullable URI log, List<URI> data) {
         return address(uri.getScheme() == null ? uri.getPath() : uri.toString());
     }
 
-    /** The main store first, then the further data stores, then the log store. */
+    private static List<URI> inOneSpelling(@Nullable List<URI> addresses) {
+        return addresses == null
+                ? List.of()
+                : addresses.stream().map(StoreConfig::address).toList();
+    }
+
+    /** The main store first, then the further data stores, the upload stores and the log store. */
     List<URI> addresses() {
-        return Stream.of(Stream.of(main), data.stream(), Stream.ofNullable(log))
+        return Stream.of(Stream.of(main), data.stream(), uploads.stream(), Stream.ofNullable(log))
                 .flatMap(Function.identity())
                 .toList();
     }

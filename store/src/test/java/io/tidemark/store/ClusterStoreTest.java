@@ -31,6 +31,28 @@ class ClusterStoreTest extends StoreContract {
     }
 
     @Test
+    void uploadStoresHoldTheUploadsAndNothingElse() {
+        StoreConfig wanted = new StoreConfig(at("m"), null, List.of(at("d")), List.of(at("u1"), at("u2")));
+        Stores.open(wanted).close();
+        List<String> keys = IntStream.range(10, 50)
+                .mapToObj(i -> "tables/t/" + (i < 30 ? "uploads/" : "work/uploads/") + i)
+                .toList();
+        try (ClusterStore joined = Stores.open(StoreConfig.of(at("m")))) {
+            assertThat(joined.config()).isEqualTo(wanted);
+            keys.forEach(key -> joined.put(key, new byte[1]));
+            assertThat(joined.list("tables/t/", 100)).map(ObjectInfo::location).isEqualTo(keys);
+            for (String name : List.of("m", "d", "u1", "u2")) {
+                assertThat(Stores.openPlain(at(name)).list("tables/", 100))
+                        .isNotEmpty()
+                        .allMatch(info -> info.location().startsWith("tables/t/uploads/") == name.startsWith("u"));
+            }
+            joined.delete(keys);
+            assertThat(joined.list("tables/", 100)).isEmpty();
+        }
+        assertRefused("was set up with", new StoreConfig(at("m"), null, List.of(at("d"))));
+    }
+
+    @Test
     void routesKeysByFolderAndHash() {
         for (String key : List.of("log/t/1", "catalog/t", "nodes/n")) {
             store.put(key, bytes(1));

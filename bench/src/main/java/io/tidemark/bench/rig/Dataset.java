@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 /** The Parquet files that a benchmark owns: a table's first files, which runs share, and those of unaware writers. */
 public final class Dataset {
     private final List<ObjectStore> places;
+    private final List<ObjectStore> batchPlaces;
     private final Scheduler scheduler;
     private final Workload workload;
     private final Schema schema;
@@ -26,7 +27,12 @@ public final class Dataset {
     private final String incoming;
 
     public Dataset(List<ObjectStore> places, Scheduler scheduler, Workload workload) {
+        this(places, places, scheduler, workload);
+    }
+
+    public Dataset(List<ObjectStore> places, List<ObjectStore> batchPlaces, Scheduler scheduler, Workload workload) {
         this.places = places;
+        this.batchPlaces = batchPlaces;
         this.scheduler = scheduler;
         this.workload = workload;
         this.schema = Schemas.create(workload.rows().columns(), workload.shape().keyColumns());
@@ -71,11 +77,13 @@ public final class Dataset {
     /** Writes a batch's rows as a plain file, and returns its URI. */
     public String writeBatch(int batch) {
         return write(
-                place(batch), incoming + batch + "-" + scheduler.uniqueName() + ".parquet", workload.upserts(batch));
+                batchPlaces.get(batch % batchPlaces.size()),
+                incoming + batch + "-" + scheduler.uniqueName() + ".parquet",
+                workload.upserts(batch));
     }
 
     public void deleteBatches() {
-        places.forEach(place -> place.delete(place.list(incoming, Integer.MAX_VALUE).stream()
+        batchPlaces.forEach(place -> place.delete(place.list(incoming, Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .toList()));
     }

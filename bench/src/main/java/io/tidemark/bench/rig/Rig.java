@@ -30,6 +30,7 @@ public final class Rig implements AutoCloseable {
     private final NodeStats stats = new NodeStats();
     private final ObjectStore store;
     private final List<ObjectStore> files;
+    private final List<ObjectStore> incoming;
     private final TidemarkClient client;
     private final Crowd crowd;
 
@@ -52,6 +53,10 @@ public final class Rig implements AutoCloseable {
         }
         this.store = Stores.open(stats.storeOf(servers.getFirst()));
         this.files = (local == null ? options.data.stream().map(StoreConfig::address) : local.data().stream())
+                .map(Stores::openPlain)
+                .toList();
+        this.incoming = options.incoming.stream()
+                .map(StoreConfig::address)
                 .map(Stores::openPlain)
                 .toList();
         this.crowd = new Crowd(options.crowd, store, scheduler);
@@ -78,6 +83,11 @@ public final class Rig implements AutoCloseable {
 
     public List<ObjectStore> files() {
         return files;
+    }
+
+    /** Where unaware writers put their files. */
+    public List<ObjectStore> incoming() {
+        return incoming.isEmpty() ? files : incoming;
     }
 
     public ObjectStore store() {
@@ -153,6 +163,7 @@ public final class Rig implements AutoCloseable {
         stats.close();
         store.close();
         files.forEach(ObjectStore::close);
+        incoming.forEach(ObjectStore::close);
         if (local != null) {
             local.close();
         }

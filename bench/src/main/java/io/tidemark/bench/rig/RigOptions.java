@@ -18,6 +18,12 @@ public final class RigOptions {
                     + " With --minio, one folder for MinIO's files.")
     List<String> data = List.of();
 
+    @Option(
+            names = "--incoming",
+            split = ",",
+            description = "With --url, where unaware writers put their files. Default: --data.")
+    List<String> incoming = List.of();
+
     @Option(names = "--keep", description = "Keep the table, the store and the nodes' logs.")
     boolean keep;
 

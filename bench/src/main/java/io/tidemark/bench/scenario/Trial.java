@@ -70,7 +70,7 @@ public final class Trial implements AutoCloseable {
         this.rig = rig;
         this.workload = workload;
         this.settings = settings;
-        this.dataset = new Dataset(rig.files(), rig.scheduler(), workload);
+        this.dataset = new Dataset(rig.files(), rig.incoming(), rig.scheduler(), workload);
         rig.console()
                 .say(
                         "Generating %,d rows in %,d files",

@@ -426,6 +426,7 @@ paths:
                 required: [main, data]
                 properties:
                   main: {type: string}
+                  uploads: {type: array, items: {type: string}}
                   log: {type: [string, "null"]}
                   data: {$ref: "#/components/schemas/Texts"}
         default: {$ref: "#/components/responses/Error"}

@@ -102,8 +102,7 @@ record CheckpointForm(int sliceEntries) {
     }
 
     static Head decode(byte[] sealed, String location, Scheduler scheduler) {
-        if (sealed.length < Envelope.HEADER_BYTES
-                || sealed[Envelope.HEADER_BYTES - 1] == WHOLE.envelope().version()) {
+        if (!Envelope.versionOf(sealed, WHOLE.envelope(), SLICED).equals(SLICED)) {
             return WHOLE.decode(sealed, location);
         }
         ByteBuffer body = SLICED.open(sealed, location);
