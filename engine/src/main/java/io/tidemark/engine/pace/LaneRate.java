@@ -4,14 +4,14 @@ import java.time.Duration;
 
 /** The {@link Load} a second of one lane's tasks together. It grows while writes are as usual, and slow ones cut it. */
 final class LaneRate {
-    // Logarithms of the steps. They balance when one write in nine is slow, or one in forty very slow.
+    // Logarithms of the steps. They balance when one write in seven is slow, or one in forty very slow.
     private static final double GROWTH = 0.025;
     private static final double CUT_IF_SLOW = 0.16;
-    private static final double CUT_IF_VERY_SLOW = 0.8;
+    private static final double CUT_IF_VERY_SLOW = 1;
     /** Until it first does harm, an eager rate doubles every four writes, but at most twice a second. */
     private static final double FIRST_GROWTH = 0.17;
-    /** Chance alone makes a write slow now and then, so it takes more than one to end the first growth. */
-    private static final double HARM = 0.9;
+    /** The sum of cuts that ends the first growth. Chance alone reaches it in about ten seconds. */
+    private static final double HARM = 1.1;
 
     /** A rate that holds tasks for less of their time is not what limits them, so more of it would be untested. */
     private static final double LIMITING_SHARE = 0.25;
@@ -85,8 +85,8 @@ final class LaneRate {
             case SLOW -> -CUT_IF_SLOW;
             case VERY_SLOW -> -CUT_IF_VERY_SLOW;
         };
-        if (harm < HARM && !gentleSince(startNanos)) {
-            harm = Math.max(0, harm - step * weight);
+        if (step < 0 && limiting(nowNanos) && !gentleSince(startNanos)) {
+            harm -= step * weight;
         }
         if (step > 0) {
             step = !limiting(nowNanos) ? 0 : eager && harm < HARM ? FIRST_GROWTH : step;
