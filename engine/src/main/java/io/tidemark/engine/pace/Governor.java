@@ -4,14 +4,15 @@ import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Sets the pace of builds and upkeep from how long writes take. With no ingest there is no limit. Each lane has a floor, so
+ * Sets the pace of builds and upkeep from how long writes take. With next to no ingest there is no limit. Each lane has a floor, so
  * a build always ends and upkeep keeps up. Not thread-safe.
  */
 public final class Governor {
     private static final double LEAST_RATE = 200;
-    private static final double LEAST_BUILD_RATE_PER_SLOT = 10;
+    private static final double LEAST_RATE_PER_SLOT = 10;
     /** Settling, compaction, merging and cleanup together need nearly three times the load of the commits themselves. */
     private static final double UPKEEP_PER_INGEST = 3;
 
@@ -22,6 +23,9 @@ public final class Governor {
 
     private static final double INGEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
+    /** Fewer writes say too little to steer by. */
+    private static final double FEWEST_WRITES_PER_SECOND = 1;
+
     private static final double WRITES_PER_SECOND_OF_FULL_WEIGHT = 8;
     private static final double AMPLE_RATE_PER_TASK = 100;
     private static final int LEAST_UPKEEP_TASKS = 4;
@@ -41,26 +45,29 @@ public final class Governor {
     }
 
     public void wrote(Write write, int slots, long nowNanos) {
+        boolean wasPaced = paced(nowNanos);
         double kept = Math.exp((lastWriteNanos - nowNanos) / INGEST_MEMORY_NANOS);
         double perSecond = 1e9 / INGEST_MEMORY_NANOS;
         writesPerSecond = writesPerSecond * kept + perSecond;
         ingestPerSecond = ingestPerSecond * kept + perSecond * write.load();
-        boolean wasPaced = paced(nowNanos);
+
         lastWriteNanos = nowNanos;
-        upkeep.setFloor(LEAST_RATE + UPKEEP_PER_INGEST * ingestPerSecond);
-        build.setFloor(LEAST_RATE + LEAST_BUILD_RATE_PER_SLOT * slots);
+        double least = LEAST_RATE + LEAST_RATE_PER_SLOT * slots;
+        upkeep.setFloor(least + UPKEEP_PER_INGEST * ingestPerSecond);
+        build.setFloor(least);
 
         UsualLatency usual = usualOf(write.table());
         long nanos = write.time().toNanos();
         long startNanos = nowNanos - nanos;
-        boolean undisturbed = wasPaced && upkeep.gentleSince(startNanos) && build.gentleSince(startNanos);
-        if (usual.known()) {
-            double weight = Math.min(1, WRITES_PER_SECOND_OF_FULL_WEIGHT / writesPerSecond);
+        boolean undisturbed =
+                Stream.of(upkeep, build).allMatch(lane -> !lane.busySince(startNanos) || (wasPaced && lane.atFloor()));
+        if (usual.known() && wasPaced) {
+            double weight = WRITES_PER_SECOND_OF_FULL_WEIGHT / writesPerSecond;
             UsualLatency.Verdict verdict = usual.judge(nanos);
             upkeep.adjust(verdict, weight, startNanos, nowNanos);
             build.adjust(verdict, weight, startNanos, nowNanos);
         }
-        usual.add(nanos, undisturbed || !usual.known());
+        usual.add(nanos, undisturbed);
         if (usual.outdated()) {
             usualByTable.remove(write.table());
             upkeep.startOver();
@@ -112,7 +119,7 @@ public final class Governor {
     }
 
     private boolean paced(long nowNanos) {
-        return nowNanos - lastWriteNanos < QUIET_NANOS;
+        return nowNanos - lastWriteNanos < QUIET_NANOS && writesPerSecond >= FEWEST_WRITES_PER_SECOND;
     }
 
     private UsualLatency usualOf(String table) {

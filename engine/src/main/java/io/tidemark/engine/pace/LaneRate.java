@@ -69,29 +69,26 @@ final class LaneRate {
         return heldShare(nowNanos) >= LIMITING_SHARE;
     }
 
-    /** Whether a write that began then met no more of this lane than cannot be avoided. */
-    boolean gentleSince(long startNanos) {
-        return !busySince(startNanos) || rate <= floor * NEAR_FLOOR;
+    boolean atFloor() {
+        return rate <= floor * NEAR_FLOOR;
     }
 
-    /** @param weight from 0 to 1, so that frequent writes take small steps */
+    /** @param weight small for frequent writes, so that the rate moves as fast at any ingest. It never deepens a cut. */
     void adjust(UsualLatency.Verdict verdict, double weight, long startNanos, long nowNanos) {
         if (!busySince(startNanos)) {
             return;
         }
 
         double step = switch (verdict) {
-            case USUAL -> GROWTH;
-            case SLOW -> -CUT_IF_SLOW;
-            case VERY_SLOW -> -CUT_IF_VERY_SLOW;
+            case USUAL -> !limiting(nowNanos) ? 0 : weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH);
+            case SLOW -> -Math.min(1, weight) * CUT_IF_SLOW;
+            case VERY_SLOW -> -Math.min(1, weight) * CUT_IF_VERY_SLOW;
         };
-        if (step < 0 && limiting(nowNanos) && !gentleSince(startNanos)) {
-            harm -= step * weight;
+        if (step < 0 && limiting(nowNanos) && !atFloor()) {
+            harm -= step;
         }
-        if (step > 0) {
-            step = !limiting(nowNanos) ? 0 : eager && harm < HARM ? FIRST_GROWTH : step;
-        }
-        rate = Math.max(floor, rate * Math.exp(step * weight));
+
+        rate = Math.max(floor, rate * Math.exp(step));
     }
 
     double rate() {
@@ -102,7 +99,7 @@ final class LaneRate {
         return rate / Math.max(1, tasks);
     }
 
-    private boolean busySince(long startNanos) {
+    boolean busySince(long startNanos) {
         return tasks > 0 || busyNanos - startNanos > 0;
     }
 }

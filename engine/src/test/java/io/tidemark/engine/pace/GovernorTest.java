@@ -31,7 +31,7 @@ class GovernorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {15, 150})
+    @ValueSource(longs = {15, 150, 800})
     void aHarmlessBuildSoonRunsAtFullSpeed(long gap) {
         gapMillis = gap;
         idle(60, 1);
@@ -45,6 +45,13 @@ class GovernorTest {
         gapMillis = gap;
         idle(60, 1);
         assertThat(build(300, used -> used > 3000 ? 3 : 1)).isBetween(1200.0, 3000.0);
+    }
+
+    @Test
+    void setsNoLimitForATrickle() {
+        gapMillis = 1500;
+        idle(120, 1);
+        assertThat(governor.pace(now)).isEqualTo(Pace.UNLIMITED);
     }
 
     @Test
