@@ -48,7 +48,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     }
 
     /** One task sorts this much in about the time that it takes to hand out a merge, and its piece needs none. */
-    private boolean isSmall(long segmentRows) {
+    boolean isSmall(long segmentRows) {
         return segmentRows <= taskRows / SMALL_SEGMENT_SHARE_OF_TASK_ROWS;
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.change.FilesCovered;
@@ -59,7 +60,7 @@ final class DebtPayer {
             long taskRows =
                     term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
             job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
-                    .map(group -> IndexTasks.index(job, groupFor(group), index, group, false)
+                    .map(group -> IndexTasks.index(job, groupFor(group), index, group, IndexFiles.Purpose.LATER_FILES)
                             .thenCompose(run -> job.record(new FilesCovered(job.pin(), index.id(), run))))
                     .toList());
         }

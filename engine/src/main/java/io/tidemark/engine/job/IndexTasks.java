@@ -19,14 +19,14 @@ final class IndexTasks {
     private IndexTasks() {}
 
     static CompletableFuture<Run> index(
-            Job job, TaskGroup group, IndexSpec index, List<DataFile> files, boolean piece) {
+            Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
         int[] rows = files.stream().mapToInt(DataFile::rows).toArray();
         CompletableFuture<Shards> shards = files.isEmpty()
                 ? CompletableFuture.completedFuture(new Shards(List.of()))
                 : job.run(
                         new IndexFiles(
-                                index, files.stream().map(DataFile::source).toList(), piece, job.output()),
+                                index, files.stream().map(DataFile::source).toList(), purpose, job.output()),
                         group);
         return shards.thenApply(written -> new Run(ids, rows, written.list()));
     }

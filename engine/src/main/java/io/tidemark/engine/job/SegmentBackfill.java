@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.IndexFiles.Purpose;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
@@ -134,18 +135,20 @@ final class SegmentBackfill {
         if (gap.begun() instanceof Run begun) {
             return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group);
         }
-        pacer.pay(job, retainedRows(gap.fromId(), gap.toId()));
-        return sort(gap, group);
+        long rows = retainedRows(gap.fromId(), gap.toId());
+        pacer.pay(job, rows);
+        boolean whole = gap.fromId() == segment.fromId() && gap.toId() == segment.toId();
+        return sort(gap, whole && sizes().isSmall(rows) ? Purpose.SEGMENT : Purpose.PIECE, group);
     }
 
     /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */
-    private CompletableFuture<Run> sort(Gap gap, TaskGroup group) {
+    private CompletableFuture<Run> sort(Gap gap, Purpose purpose, TaskGroup group) {
         List<DataFile> files =
                 term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
-        return IndexTasks.index(job, group, index, files, true).exceptionallyCompose(failure -> {
+        return IndexTasks.index(job, group, index, files, purpose).exceptionallyCompose(failure -> {
             boolean someExpired = files.stream().anyMatch(file -> !term.state().retains(file.id()));
             return failure.getCause() instanceof DamagedObjectException && someExpired
-                    ? sort(gap, group)
+                    ? sort(gap, purpose, group)
                     : CompletableFuture.failedFuture(failure);
         });
     }

@@ -23,7 +23,9 @@ public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile
         Map<Long, List<Shard>> entries = new TreeMap<>();
         written.ifPresent(file -> indexes.forEach(index -> entries.put(
                 index.id(),
-                new IndexFiles(index, List.of(file), false, output).run(node).list())));
+                new IndexFiles(index, List.of(file), IndexFiles.Purpose.LATER_FILES, output)
+                        .run(node)
+                        .list())));
         return new Part(written.orElse(null), null, entries);
     }
 

@@ -5,20 +5,30 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import java.util.List;
 
-/** Writes the entries of some files. A {@code piece} is only an input for a merge. */
-public record IndexFiles(IndexSpec index, List<ParquetSource> files, boolean piece, Output output)
+/** Writes the entries of some files. */
+public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output)
         implements Task<Shards> {
     /** Counts rows when their task starts, so the excess over a build's rows is what it did twice. */
     public static final String BACKFILL_ROWS = "tidemark.backfill.rows";
 
+    /** What the entries are for. */
+    public enum Purpose {
+        /** An input for a backfill's merge. */
+        PIECE,
+        /** All of a backfill's segment, which needs no merge. */
+        SEGMENT,
+        /** A run for files that came after the plan. */
+        LATER_FILES
+    }
+
     @Override
     public Shards run(NodeContext node) {
-        if (piece) {
+        if (purpose != Purpose.LATER_FILES) {
             node.metrics()
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        return new Shards(node.runWriter().index(index, files, piece, output.names(node, "run")));
+        return new Shards(node.runWriter().index(index, files, purpose == Purpose.PIECE, output.names(node, "run")));
     }
 
     @Override

@@ -85,7 +85,12 @@ public final class KeySort {
         int shared = offsets[index(from) + 1] - first;
         for (int rank = from + 1; rank < to && shared > 0; rank++) {
             int start = offsets[index(rank)] + depth;
-            shared = PaddedBytes.shared(bytes, first, bytes, start, Math.min(shared, offsets[index(rank) + 1] - start));
+            int equal =
+                    PaddedBytes.shared(bytes, first, bytes, start, Math.min(shared, offsets[index(rank) + 1] - start));
+            // A branch that is seldom taken lets the next comparison start before this one has ended.
+            if (equal < shared) {
+                shared = equal;
+            }
         }
         return shared;
     }
