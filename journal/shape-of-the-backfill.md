@@ -43,6 +43,26 @@ is lost, which is three quarters of its time. Through the store only running tas
 and reach each other. A sixth of the time is a fair price for not doing any of that. The sum changes if the store's bandwidth is the limit,
 since the shuffle is a third of a hash build's bytes; these runs don't cover that case.
 
+## Reading the pieces back
+
+The goal is to read at most 1.5 times the indexed column's bytes. The table's files are read 1.0 times, but the postcode column takes only 4.9 bytes a row, and
+its pieces take 3.2 to 4.7, the more the smaller they are. Counting those, a build of 786,000 wide rows read 1.86 times the column.
+
+My first plan was denser pieces, which would have to take under 2.45 bytes a row. Arithmetic ruled that out before I built it. The postcodes have an entropy of
+18.06 bits. Coding each key's ordinals apart from the others', as any piece that is cut by key must, adds 1.44. That is 2.44 bytes with a perfect coder, endless
+pieces and no keys stored at all. So the only way is for some rows not to be read back.
+
+| Option | Reads over the column | |
+| --- | --- | --- |
+| Rice codes for the ordinals | About 1.55 at best, computed | Not built: it misses anyway, and is a new format version |
+| Leave the pieces as runs | 1.0 | Not built: upkeep would merge them just after the clock stopped |
+| **One task for a table of up to a million rows** | 1.0 | Its piece is the run. A larger table would wait for that one core. |
+| **A worker keeps its last pieces** | 1.0 on one worker, until they outgrow 384 MiB | It keeps the buffers that it sent, so nothing is copied |
+
+Kept pieces are the part of a direct shuffle that costs nothing in recovery, since the store still has every byte. But a merge finds only its own worker's pieces, so
+with W workers it is spared one read in W. Two million wide rows read 1.00 times the column on one worker, 1.50 on two and 1.72 on four. On a real cluster the goal
+is therefore missed for this column, and only a direct shuffle would meet it, by moving the same bytes on another path.
+
 ## One pass for several indexes
 
 Parquet keeps columns apart, so two indexes on different columns share only a footer and the task's start. On the folder store and on MinIO
@@ -55,7 +75,11 @@ index has its own pass.
 The first version gave every task 4 million rows. A piece stores each distinct key once, so larger ones should be cheaper: 100 million postcodes
 take 292 ns a row in pieces of 0.4 million and 165 in pieces of 8.4 million (one thread's time, on a busy machine). But pieces of 12.6 million
 were no faster end to end than those of 4 million (6.3 s against 6.1 s for 300 million rows, with a neighbour on other cores), and needed 8.9 GB
-where those needed 6.5. Pieces now have up to 8.4 million rows, and shrink towards the end of the backfill so that no slot waits long for the last one.
+where those needed 6.5. Pieces shrink towards the end of the backfill so that no slot waits long for the last one.
+
+With pieces of up to 8.4 million rows, a worker's memory grew from 3.8 GiB at 100 million rows to 5.5 at a billion. There were two causes. A table of 100 million rows never
+filled eight pieces of that size, so the largest is now 6.3 million. And a sorter that met a slightly larger piece than its last discarded its arrays, which stayed resident
+as garbage: six builds of the same table took the worker from 3.8 to 4.8 GB. Sorters now come in two sizes for each doubling, and the same six builds level off at 4.2.
 
 With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
 time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least

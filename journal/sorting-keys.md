@@ -67,8 +67,29 @@ Parquet reader, the sorter and the encoder into a few huge methods, and compiles
 | `-XX:LoopMaxUnroll=2` | 11.1, 16.0 | 4.6, 4.2 |
 | no uncommon traps | 11.6, 16.2 | 4.2, 4.1 |
 
-Workers run with the first. Writing out the coder's 8-step loops, and hiding the hash's loop from the unroller, changed nothing
+Workers run with the first, and [warm up as they start](first-build.md). Writing out the coder's 8-step loops, and hiding the hash's loop from the unroller, changed nothing
 that I could measure, so neither stayed.
+
+## Small runs
+
+A writer makes a run for each index in every commit, and workers merge them by eights, many times a second. That code was the bulk path with fresh buffers, each grown by
+doubling. `Workspace` now keeps the sorter, the encoder and the decoded blocks between uses. From `SmallRunBenchmark`, at 9,000 rows a commit, one run of each version:
+
+| | Before: ms, KB of garbage | After |
+| --- | --- | --- |
+| A hash run | 0.39, 872 | 0.32, 61 |
+| A sorted run of postcodes | 0.78, 1,547 | 0.56, 62 |
+| A merge of eight hash runs | 5.0, 5,115 | 3.7, 2,002 |
+| A merge of eight sorted runs | 9.4, 9,511 | 6.9, 1,476 |
+
+The best times barely moved for runs, so the gain is the garbage. What a run still allocates is its own bytes. A merge's rest is its inputs and the copies that the
+benchmark's in-memory store makes. Those inputs used to enter the read cache too, just as they ceased to exist.
+
+## Unique keys
+
+When no key repeats, the encoder's work for each key shows. Its comparison with the key before took 14% of a build of prefixed ids, also in the merge, where every byte
+is in the cache. It had just copied that key, and I took the cost for reads that wait on those stores. Comparing with the key where the sorter has it, and copying up to
+48 bytes by words, took comparing and storing together from 15.4 to 12.5% of the samples: less than I had hoped. Each block also made a new zstd context, and now borrows one.
 
 ## What is left
 
