@@ -18,7 +18,7 @@ public record NodeContext(
         RunWriter runWriter) {
     private static final long MOST_KEPT_PIECE_BYTES = 384 << 20;
 
-    /** All of a node's tasks share one run writer, and so its sort buffers and its last pieces. */
+    /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
     public NodeContext(
             Scheduler scheduler,
             ObjectStore store,
@@ -40,8 +40,16 @@ public record NodeContext(
                         Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3)));
     }
 
+    /** Has sort buffers of its own. */
     public NodeContext withStore(ObjectStore other) {
-        return new NodeContext(scheduler, other, cache, transport, metrics, settings);
+        return new NodeContext(
+                scheduler,
+                other,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter.on(other, new ParquetFiles(other, scheduler, cache)));
     }
 
     public ParquetFiles parquet() {

@@ -14,6 +14,7 @@ public final class RunWriter {
     private final ExternalSort sort;
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
+    private final long keptPieceBytes;
 
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
         this(store, scheduler, parquet, 0);
@@ -25,6 +26,12 @@ public final class RunWriter {
         this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT);
         this.scheduler = scheduler;
         this.parquet = parquet;
+        this.keptPieceBytes = keptPieceBytes;
+    }
+
+    /** A writer like this one, for another store. */
+    public RunWriter on(ObjectStore other, ParquetFiles itsFiles) {
+        return new RunWriter(other, scheduler, itsFiles, keptPieceBytes);
     }
 
     /**
