@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class SharedCacheStore extends ForwardingStore {
     private final Peers peers;
     private final HttpTransport transport;
     private final Lifetime lifetime;
+    private final MissGate gate;
     private volatile double missRate = 1;
 
     public SharedCacheStore(
@@ -55,6 +57,7 @@ public final class SharedCacheStore extends ForwardingStore {
         this.peers = new Peers(url, transport);
         this.transport = transport;
         this.lifetime = new Lifetime(scheduler);
+        this.gate = new MissGate(scheduler, PARALLELISM_WHEN_COLD);
         ServerDirectory directory = new ServerDirectory(inner);
         lifetime.repeat("Finding the servers that share the cache", PROBE_INTERVAL, () -> {
             List<String> urls = directory.urls();
@@ -78,17 +81,19 @@ public final class SharedCacheStore extends ForwardingStore {
 
     @Override
     public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
-        List<byte @Nullable []> cached = small(excerpt) ? cached(excerpt) : noneOf(excerpt);
-        List<Slice> missing = IntStream.range(0, cached.size())
-                .filter(i -> cached.get(i) == null)
-                .mapToObj(excerpt.parts()::get)
-                .toList();
-        missRate += ((missing.isEmpty() ? 0 : 1) - missRate) * MISS_SMOOTHING;
-        Iterator<ByteBuffer> read =
-                inner.readParts(excerpt.withParts(missing), scheduler).iterator();
-        return cached.stream()
-                .map(bytes -> bytes != null ? ByteBuffer.wrap(bytes) : read.next())
-                .toList();
+        List<byte @Nullable []> cached = cached(excerpt);
+        boolean missed = cached.stream().anyMatch(Objects::isNull);
+        missRate += ((missed ? 1 : 0) - missRate) * MISS_SMOOTHING;
+        if (!missed) {
+            return withRest(excerpt, cached, scheduler);
+        }
+        boolean waited = gate.enter();
+        try {
+            // The keeper may have fetched the blocks meanwhile.
+            return withRest(excerpt, waited ? cached(excerpt) : cached, scheduler);
+        } finally {
+            gate.leave();
+        }
     }
 
     /** Misses wait and hits compute, so many threads help only while there are misses. */
@@ -109,7 +114,26 @@ public final class SharedCacheStore extends ForwardingStore {
         disk.close();
     }
 
+    private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {
+        List<Slice> missing = IntStream.range(0, cached.size())
+                .filter(i -> cached.get(i) == null)
+                .mapToObj(excerpt.parts()::get)
+                .toList();
+        long startNanos = scheduler.nanoTime();
+        Iterator<ByteBuffer> read =
+                inner.readParts(excerpt.withParts(missing), scheduler).iterator();
+        if (!missing.isEmpty()) {
+            gate.took(scheduler.since(startNanos));
+        }
+        return cached.stream()
+                .map(bytes -> bytes != null ? ByteBuffer.wrap(bytes) : read.next())
+                .toList();
+    }
+
     private List<byte @Nullable []> cached(Excerpt excerpt) {
+        if (!small(excerpt)) {
+            return noneOf(excerpt);
+        }
         Optional<String> keeper = peers.keeperOf(excerpt.extent().location());
         if (keeper.isEmpty()) {
             return disk.read(excerpt);

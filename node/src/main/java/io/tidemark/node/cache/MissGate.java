@@ -1,0 +1,90 @@
+package io.tidemark.node.cache;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets as many cache misses go to the store at once as it takes without slowing down, and queues the others. Unbounded,
+ * the misses of cold servers crowd out the log's reads and the very fills that would end them.
+ */
+final class MissGate {
+    private static final int LEAST = 4;
+    private static final int FIRST = 16;
+    private static final double SLOW_FACTOR = 3;
+    private static final double SMOOTHING = 1.0 / 32;
+    private static final double SHRINK = 0.97;
+
+    private final Scheduler scheduler;
+    private final int most;
+    private final Queue<CompletableFuture<?>> waiting = new ArrayDeque<>();
+    private double limit = FIRST;
+    private int running;
+    private int samples;
+    private double recentNanos;
+    private double unloadedNanos = Double.MAX_VALUE;
+
+    MissGate(Scheduler scheduler, int most) {
+        this.scheduler = scheduler;
+        this.most = most;
+    }
+
+    /** Returns whether the caller had to wait. Either way it must {@link #leave}. */
+    boolean enter() {
+        CompletableFuture<?> turn = new CompletableFuture<>();
+        synchronized (this) {
+            waiting.add(turn);
+            admit();
+        }
+        boolean waits = !turn.isDone();
+        try {
+            scheduler.await(turn);
+        } catch (RuntimeException interrupted) {
+            giveUp(turn);
+            throw interrupted;
+        }
+        return waits;
+    }
+
+    synchronized void leave() {
+        running--;
+        admit();
+    }
+
+    /** Reports how long the store took for one miss. */
+    synchronized void took(Duration time) {
+        samples = Math.min(samples + 1, (int) (1 / SMOOTHING));
+        recentNanos += (time.toNanos() - recentNanos) / samples;
+        // A store that is slow even with the fewest reads has simply become slower.
+        if (samples * SMOOTHING >= 1 && (limit == LEAST || recentNanos < unloadedNanos)) {
+            unloadedNanos = Math.min(recentNanos, unloadedNanos * (1 + SMOOTHING / 8));
+        }
+        if (recentNanos / SLOW_FACTOR > unloadedNanos) {
+            limit = Math.max(LEAST, limit * SHRINK);
+        } else if (!waiting.isEmpty()) {
+            limit = Math.min(most, limit + 1);
+        }
+    }
+
+    synchronized int limit() {
+        return (int) limit;
+    }
+
+    synchronized int queued() {
+        return waiting.size();
+    }
+
+    private synchronized void giveUp(CompletableFuture<?> turn) {
+        if (!waiting.remove(turn)) {
+            leave();
+        }
+    }
+
+    private void admit() {
+        for (; running < limit() && !waiting.isEmpty(); running++) {
+            waiting.remove().complete(null);
+        }
+    }
+}
