@@ -8,10 +8,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Which runs to merge, so that an index keeps about 20 and each entry is rewritten once for each fourfold growth. */
+/**
+ * Which runs to merge. Tiers are of fourfold size. Low ones wait for several runs, so that an entry is rewritten once in
+ * each. High ones keep one run each, because they are what a table gains with age, and a lookup reads a block of each run.
+ */
 record MergePolicy(long smallRunRows) {
     private static final int SMALL_RUNS_PER_MERGE = 8;
     private static final int RUNS_PER_MERGE = 4;
+    private static final int FIRST_TIER_OF_ONE_RUN = 4;
     private static final int MOST_RUNS_PER_MERGE = 128;
 
     /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
@@ -21,7 +25,7 @@ record MergePolicy(long smallRunRows) {
                 .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
         List<List<StoredRun>> merges = new ArrayList<>();
         tiers.forEach((tier, members) -> {
-            if (members.size() >= (tier == 0 ? SMALL_RUNS_PER_MERGE : RUNS_PER_MERGE)) {
+            if (members.size() >= runsPerMerge(tier)) {
                 Groups.packed(
                                 members,
                                 stored ->
@@ -32,6 +36,10 @@ record MergePolicy(long smallRunRows) {
             }
         });
         return merges;
+    }
+
+    private static int runsPerMerge(int tier) {
+        return tier == 0 ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
     }
 
     private int tier(long rows) {

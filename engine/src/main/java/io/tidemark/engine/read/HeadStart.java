@@ -15,7 +15,7 @@ final class HeadStart {
     private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
 
     /** A quicker confirmation is not worth doing any work twice. */
-    private static final Duration SLOW_CONFIRMATION = Duration.ofMillis(10);
+    private static final Duration SLOW_CONFIRMATION = Duration.ofMillis(25);
 
     private final TableSource source;
     private final Fanout fanout;

@@ -219,7 +219,7 @@ class TableReaderTest {
                 new TableSource() {
                     @Override
                     public TableState fresh() {
-                        table.scheduler.sleep(Duration.ofMillis(20));
+                        table.scheduler.sleep(Duration.ofMillis(40));
                         return table.fresh();
                     }
 
