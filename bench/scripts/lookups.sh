@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/lookups.md. It needs 32 cores, and 120 GB of memory for "billion".
+# Runs one experiment of docs/performance/lookups.md. It needs 32 cores, and 120 GB of memory for "billion" and "wide".
 # Usage: lookups.sh billion|wide|minio|delay|soak|standing|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -11,7 +11,7 @@ mkdir -p "$dir"
 # Three servers of four cores and one worker of six. The writers, the askers and MinIO share the other fourteen.
 on_cluster() {
   taskset -c 18-31 "$tidemark" bench "$@" --dir "$dir" --servers 3 --server-cpus 0-3/4-7/8-11 --cpus 12-17 \
-    --server-heap-mib 6144 --server-jvm=-Xms6g --worker-heap-mib 8192
+    --server-heap-mib 4096 --server-jvm=-Xms4g --worker-heap-mib 6144
 }
 
 generate() {
@@ -26,13 +26,13 @@ case $experiment in
       --windows keys,keys,keys,uniform,postcodes,mixed,freeze,kill
     ;;
   wide)
-    generate --table wide --rows 4000000
-    on_cluster lookup --data "$dir/data" --table wide --rows 4000000 --keys-per-second 5000 --postcodes-per-second 0 \
+    generate --table wide --rows 12000000
+    TIDEMARK_JAVA_OPTS=-Xmx10g on_cluster lookup --data "$dir/data" --table wide --rows 12000000 --keys-per-second 5000 --postcodes-per-second 0 \
       --warm-seconds 36 --lookup-seconds 15 --windows keys,keys
     ;;
   minio)
-    on_cluster lookup --minio --minio-cpus 26-31 --rows 100000000 --keys-per-second 2000 --postcodes-per-second 0 \
-      --warm-seconds 45 --lookup-seconds 15 --windows keys,uniform
+    on_cluster lookup --minio --log-minio --minio-cpus 26-31 --rows 100000000 --keys-per-second "${1:-5000}" \
+      --postcodes-per-second 0 --warm-seconds 60 --lookup-seconds 15 --windows keys,keys,uniform
     ;;
   delay)
     generate --rows 100000000

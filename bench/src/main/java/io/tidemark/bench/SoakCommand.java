@@ -3,6 +3,7 @@ package io.tidemark.bench;
 import io.tidemark.bench.scenario.Report;
 import io.tidemark.bench.scenario.SoakScenario;
 import io.tidemark.bench.scenario.Trial;
+import io.tidemark.core.ErrorCode;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -24,9 +25,17 @@ final class SoakCommand extends ScenarioCommand {
     @Option(names = "--late-commits", description = "Default: ${DEFAULT-VALUE}.")
     int lateCommits = 140_000;
 
+    @Option(
+            names = "--rush",
+            description = "How many times faster ingest is between the two. Default: ${DEFAULT-VALUE}.")
+    int rush = 1;
+
     @Override
     Function<Trial, Report> scenario() {
-        return new SoakScenario(lookups.nonEmptyLoad(), Duration.ofSeconds(lookups.seconds), earlyCommits, lateCommits)
-                ::run;
+        if (rush < 1) {
+            throw ErrorCode.INVALID.error("Invalid --rush " + rush + ": it must be at least 1");
+        }
+        return new SoakScenario(
+                lookups.nonEmptyLoad(), Duration.ofSeconds(lookups.seconds), earlyCommits, lateCommits, rush)::run;
     }
 }

@@ -14,8 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** Measures what could grow with the number of commits, once early and once late. */
-public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits, int lateCommits) {
+/**
+ * Measures what could grow with the number of commits, once early and once late.
+ *
+ * @param rush between the stages ingest is this many times faster; as many commits as lead to the early one lead to the
+ *     late one at the given pace
+ */
+public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits, int lateCommits, int rush) {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** Runs and the tail rise and fall with the rounds of upkeep, so they are means over the window. */
@@ -38,7 +43,7 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
         }
         new IndexBuild(trial, load.indexes(), 0).awaitReady();
         load.warmUp(trial, duration.multipliedBy(3));
-        trial.startTraffic();
+        trial.startTraffic(batch -> due(trial.workload().traffic(), batch));
         Stage early = measure(trial, earlyCommits);
         UsageMeter meter = trial.rig().meter();
         int before = trial.ledger().size();
@@ -53,6 +58,13 @@ public record SoakScenario(LookupLoad load, Duration duration, int earlyCommits,
         Stage late = measure(trial, lateCommits);
         trial.drain(load.indexes());
         return new Report(trial.summary(trial.verdict()), new Figures(early, late, cost));
+    }
+
+    private Duration due(Traffic traffic, int batch) {
+        int from = earlyCommits + earlyCommits / 4;
+        Duration rushed = traffic.due(Math.clamp(batch, from, Math.max(from, lateCommits - earlyCommits)))
+                .minus(traffic.due(from));
+        return traffic.due(batch).minus(rushed).plus(rushed.dividedBy(rush));
     }
 
     private Stage measure(Trial trial, int commits) {

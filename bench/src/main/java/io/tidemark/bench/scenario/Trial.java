@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A freshly imported benchmark table, with its writers, its upkeep and the judge of its answers. */
@@ -154,7 +155,11 @@ public final class Trial implements AutoCloseable {
     }
 
     void startTraffic() {
-        ingest.start(judge);
+        startTraffic(workload.traffic()::due);
+    }
+
+    void startTraffic(IntFunction<Duration> due) {
+        ingest.start(judge, due);
         if (ingesting() && settings.upkeep().isPositive()) {
             var unused = rig.scheduler().start(this::keepUp);
         }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +45,14 @@ public final class Ingest {
         this.ledger = ledger;
     }
 
-    public void start(Judge judge) {
+    /** @param due when each batch is due, from now */
+    public void start(Judge judge, IntFunction<Duration> due) {
         if (workload.traffic().writers() > 0) {
             TableWriter writer = table.writer();
             loop = new OpenLoop(
                     scheduler,
-                    workload.traffic()::due,
-                    (number, due) -> write(writer, flooded + number, due),
+                    due,
+                    (number, dueNanos) -> write(writer, flooded + number, dueNanos),
                     failure -> judge.fault("A write failed: " + failure));
         }
     }
