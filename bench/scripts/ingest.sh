@@ -26,7 +26,7 @@ esac
 case $store/$rate in
   folder/10) nodes=0-7 writers=8-13 ;;
   folder/1) nodes=0-3 writers=4-5 ;;
-  minio*/10) nodes=0-4 writers=9-13 minio=5-8 ;;
+  minio*/10) nodes=0-3 writers=10-13 minio=4-9 ;;
   minio*/1) nodes=6-9 writers=12-13 minio=10-11 ;;
   *) echo "Unknown store '$store' or rate '$rate'" >&2 && exit 2 ;;
 esac

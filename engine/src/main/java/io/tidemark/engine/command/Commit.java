@@ -34,7 +34,7 @@ public record Commit(
     /** A bulk import is slow whatever a build does. */
     private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
 
-    private static final int USUAL_ROUNDS_IN_TAIL = 3;
+    private static final int USUAL_ROUNDS_IN_TAIL = 2;
 
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 public final class Governor {
     private static final double LEAST_RATE = 200;
     private static final double LEAST_RATE_PER_SLOT = 10;
-    /** Settling, compaction, merging and cleanup together need nearly three times the load of the commits themselves. */
-    private static final double UPKEEP_PER_INGEST = 3;
+    /** A little less than upkeep needs, so that it can give way for a while. A growing tail then raises the floor. */
+    private static final double UPKEEP_PER_INGEST = 2;
 
     /** A quick task reads about one object for each commit, so this spreads it over half the time until the next. */
     private static final double QUICK_RATE_PER_WRITE = 2;
