@@ -42,8 +42,11 @@ for store in "${uploads[@]}"; do
   incoming+=(--incoming "$(place "$store" files)")
 done
 
+# A virtual machine can be slow to touch fresh memory, so the heaps that commits wait for are touched at the start.
+steady='-XX:+UseZGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=30 -XX:+AlwaysPreTouch'
+
 run_node() {
-  TIDEMARK_JAVA_OPTS="-XX:MaxRAMPercentage=60 -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $1 ${TIDEMARK_JAVA_OPTS:-}" \
+  TIDEMARK_JAVA_OPTS="-XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $1 ${TIDEMARK_JAVA_OPTS:-}" \
     exec "$tidemark" node --role "$part" --listen "$2" "${node[@]}" "${@:3}"
 }
 
@@ -55,15 +58,15 @@ case $part in
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
       MINIO_CALLHOME_ENABLE=off exec minio server --quiet --address "$1" "$2"
     ;;
-  server) run_node -XX:+UseZGC "$@" ;;
+  server) run_node "$steady" "$@" ;;
   worker)
-    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -Xmn$((64 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -Xmn$((64 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
     ;;
   generate)
     TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench generate "${bench[@]}" "$@"
     ;;
   build | job)
-    TIDEMARK_JAVA_OPTS="-XX:MaxRAMPercentage=60 -XX:+UseZGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" \
+    TIDEMARK_JAVA_OPTS="$steady ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" \
       "${incoming[@]}" "${servers[@]/#/--url=http://}" "${workers[@]/#/--worker-url=http://}" "$@"
     ;;
   *)
