@@ -1,6 +1,6 @@
 # A fresh worker's first build
 
-On a fresh cluster, 20 million rows took 1.9 s and a later build 0.7 s. The first used 11 core-seconds where later ones used 4 or 5.
+On a fresh cluster, 20 million rows took 1.9 s and a later build 0.7 s.
 The compiler's threads were only a sixth of the worker's samples. Most were in our own loops, running as code that is still being
 profiled. My explanation, which I did not isolate, is that eight slots all write to the same profile counters, and leave the compiler few cores.
 

@@ -73,7 +73,7 @@ that I could measure, so neither stayed.
 ## Small runs
 
 A writer makes a run for each index in every commit, and workers merge them by eights, many times a second. That code was the bulk path with fresh buffers, each grown by
-doubling. `Workspace` now keeps the sorter, the encoder and the decoded blocks between uses. From `SmallRunBenchmark`, at 9,000 rows a commit, one run of each version:
+doubling. `Workspace` now keeps the sorter, the encoder and the decoded blocks between uses. From `SmallRunBenchmark`, at 9,000 rows a commit, one run of each version on a busy machine:
 
 | | Before: ms, KB of garbage | After |
 | --- | --- | --- |
