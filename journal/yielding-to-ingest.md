@@ -1,4 +1,4 @@
-# How a build yields to ingest
+# How background work yields to ingest
 
 ## Problem
 
@@ -6,7 +6,13 @@ Commit p99 may rise by 20% during a build. The baseline's workers ran at low CPU
 67 commits a second (100 million rows, 8 shared cores, commit `171b37d`), its write p99 rose by 46%, 55% and 43%, and the median
 commit call went from 3-6 ms to 9-12 ms.
 
-## Where the time went
+Unless said otherwise, the runs below are single ones at the tenfold rate, with both indexes built at once, on 14 cores of a 32-core
+machine whose other cores were busy. A p99 of 2,000 commits moves by a fifth between such runs, so only large steps mean anything.
+[The final figures](../docs/performance/ingest.md) have the spread.
+
+## CPU and disk
+
+The two probes here were throw-away programs.
 
 **CPU priority was the first guess, and wrong.** A probe that passes work between two threads, beside five spinning processes on
 four cores, had a median of 2.3 ms with the spinners at nice 10, 2.3 at nice 19, 2.4 under `SCHED_IDLE` and 2.5 with no spinners.
@@ -26,26 +32,58 @@ Nice 10 stayed, since a lower priority would only starve heartbeats.
 A rate cap makes long waits rarer but no shorter, and a p99 sees them all the same. Steps of 1 MiB shorten them at no cost in
 throughput, so the folder store syncs in such steps.
 
-## Options for the rest
+## Three designs
 
-| Option | Numbers | Verdict |
+| Design | Folder on a disk | MinIO on 4 cores |
 | --- | --- | --- |
-| A fixed share of the slots | Not measured. It slows every build, also where nothing is shared. | Not built |
-| Pause while a write is in flight | At 67 writes a second of 25 ms each, one always is. | Not built |
-| Control on the measured p99 | A p99 needs minutes of commits, and a build takes seconds. | Not built |
-| **Judge each commit against the idle p90 and p99** | With the sync steps, in the same runs as above: +6% in one run, with builds of 5 to 25 s against 3 to 14 s. The other two runs passed their 200 s limit. | Chosen |
+| Low CPU priority alone (`baseline`) | +43 to +55% | Not run |
+| A share of the slots for backfills, cut by slow commit calls (`BuildGovernor`, up to `dcafee3`) | +23%; earlier +28 to +91% | p99 66 to 580 ms, +785%; the builds took 98 s |
+| **A pace for every store request of every task, cut by slow writes** | -12%; builds in 15 s against 30 | p99 78 to 92 ms, +18%, in the best of four runs and +113% in the worst; 44 to 74 s |
 
-## What we got wrong
+Not built: a fixed share of the slots slows every build, also where nothing is shared. Pausing while a write is in flight never ends at 67
+writes a second. Control on the measured p99 needs minutes of commits, and a build takes seconds. A cap on requests in flight adapts to a slow
+store by itself, but misses S3 uploads, whose parts go out in the background, and would have to differ a hundredfold between a folder and S3.
 
-That one run was not typical. With both indexes built at once on a cold cluster, the rise at the tenfold rate is 13% to 91% on the
-folder store, and far more on a small MinIO ([the figures](../docs/performance/ingest.md)). Three causes are likely, and none has
-been isolated:
+## What listing every commit showed
 
-- The governor sees the commit call, but most of a write is encoding and uploading. Writers could send their whole time with the
-  commit.
-- It governs only the backfill. Writers' entries, their merging, debt and settling go on at full pace.
-- It starts at full share and acts only when a task ends, so the first second or two of a short build are ungoverned, and that is
-  more than 1% of its commits. A slow start would fix that and lengthen every short build.
+We had three guesses about the second design's failure, and had argued over p99s without testing any. `--list-commits` gave a time series,
+which settled it in three runs.
+
+- **With the store in memory there was no rise at all** (-3%). So CPU was not the cause, even with the worker on the server's cores.
+- **On MinIO the backfill was the smaller half.** Writes of 300 to 1,000 ms came while settling and compaction ran, and went on after the
+  build had ended. Upkeep made up to 4,600 requests a second, in bursts of 96, and nothing governed it. Meanwhile the governor starved the build for
+  harm that the build was not doing.
+- **One task is too coarse a unit.** A single settling task could saturate that MinIO, and running it a quarter of the time makes stalls rarer but
+  no shorter. So workers now space the requests themselves. A unit of pace is a request, a MiB read or a quarter MiB written, each about a
+  millisecond of MinIO's CPU.
+- **The first 0.3 s after the plan had 18 of the 20 slowest writes** of one folder run, at up to 150 ms, and made its rise +30%. Writers and the server were
+  running the code for index entries for the first time. Real writers are 200 processes, each with its own first time. Both now warm that code up
+  beforehand, on rows like the benchmark's: text keys. Other key types will gain less.
+- **Small merges were bursts too.** Each read 33 objects at once, four times a second. With them at half of upkeep's pace, having both
+  indexes doubled the p99 on MinIO (65 to 129 ms) with no build running. They now get just twice the pace that they need.
+- **Each write asked the store twice whether the log had grown,** only to learn of new indexes. A stale answer makes a straggler and nothing worse, so
+  the sequencer now answers from memory. We suspected that these requests also met the sequencer's put in MinIO's lock on the same key. The
+  call's p99 while idle went from 46-49 ms to 32-44.
+
+## What went wrong in the controller
+
+- **It learned from a cold start.** The writers' JVM took 30 s to catch up, writes of 20 s became "usual", and the pace rose to 180,000. Writes
+  that are much faster than the usual ones now make it start over.
+- **It blamed the build for the writers' own entries.** In a unit test, a cost that yielding cannot remove held a build at its floor for minutes,
+  until 1,024 samples had been replaced. A higher median at the floor now makes it start over too.
+- **The quick first growth never ended.** It was to end when cuts outran growth, but stalls in three writes of a hundred balanced growth exactly,
+  and the pace swung between 250 and 3,000. It now ends on the sum of the cuts.
+- **A p90 from 32 samples was often too low,** and then a fifth of harmless writes were slow. It is taken one standard error up.
+- **Paced tasks held every slot.** On 104 cores a settling round crawled in all of them, and a build got none for 45 s. Upkeep now runs only as
+  many tasks as its pace can feed.
+- **Merges queued behind compaction,** which a pace makes longer, and an index had 150 runs. Short merges now go first.
+
+## What did not help
+
+Uploading in parts of 5 MiB in place of 16 changed nothing (3.8% of writes over 60 ms, against 3.3%). We had blamed large puts. Matching
+slow writes against a log of all requests showed the opposite: a quarter of the moments at which settling read many small key sets had a slow write, and 2 to 3% of
+those with large reads or compaction's uploads. At this ingest, writers and the upkeep that they cause take about three quarters of what MinIO
+can do on 4 cores. No pacing makes room that is not there, so the final runs give it 6.
 
 ## Two faults of sharing that the gauges showed
 
