@@ -30,3 +30,9 @@ skips it, and a test compares the two on 20,000 valid and broken texts.
 A long input was one part after another on one thread: 3.0 s for 1.3 million rows through Java, and 12.9 s through the
 command. With parts of 131,072 rows, four at a time, it took 0.7 s and 4.3 s (on 32 cores, where the first run had 8). The
 price is more and smaller files, which compaction then joins.
+
+## Scanning
+
+On a quiet machine the slowest operation was the scan: 2.5 s for 2.5 million rows as CSV. A profile of the server gave 42% of its
+samples to making text and 25% to decoding Parquet, both on one thread. Making the text of batches on several threads halved the
+time over HTTP (dcafee3 against 7cb6c73). Through Java it changed nothing, since there the client's one parsing thread is the limit.
