@@ -27,6 +27,7 @@ final class LaneRate {
     private double harm;
     private int tasks;
     private long busyNanos;
+    private long deepCutNanos;
     private double heldShare;
     private long heldReportNanos;
 
@@ -34,6 +35,7 @@ final class LaneRate {
     LaneRate(boolean eager, long nowNanos) {
         this.eager = eager;
         busyNanos = nowNanos;
+        deepCutNanos = nowNanos;
         heldReportNanos = nowNanos;
     }
 
@@ -79,6 +81,13 @@ final class LaneRate {
             return;
         }
 
+        if (verdict == UsualLatency.Verdict.VERY_SLOW) {
+            // One stall holds up every write in flight, and none of them says anything about the rate after its cut.
+            if (startNanos - deepCutNanos < 0) {
+                return;
+            }
+            deepCutNanos = nowNanos;
+        }
         double step = switch (verdict) {
             case USUAL -> !limiting(nowNanos) ? 0 : weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH);
             case SLOW -> -Math.min(1, weight) * CUT_IF_SLOW;

@@ -92,6 +92,18 @@ class GovernorTest {
         assertThat(governor.usefulUpkeepTasks(40, now)).isEqualTo(4);
     }
 
+    @Test
+    void oneStallCutsTheRateOnce() {
+        idle(60, 1);
+        build(10, used -> 1);
+        double before = governor.pace(now).build();
+        now += 1000 * MILLI;
+        for (int i = 0; i < 6; i++) {
+            governor.wrote(new Write("table", Duration.ofMillis(900 - 100 * i), LOAD), SLOTS, now + i * MILLI);
+        }
+        assertThat(governor.pace(now).build()).isBetween(before / 3, before / 2);
+    }
+
     private void idle(int seconds, double slowdown) {
         for (long end = now + seconds * 1000 * MILLI; now < end; ) {
             write(slowdown);
