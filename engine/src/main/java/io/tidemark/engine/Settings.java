@@ -35,7 +35,7 @@ public record Settings(
         long fileRows,
         long fileBytes) {
     public static final Settings DEFAULT = new Settings(
-            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 40, 32_000_000, 1 << 19, 512 << 20);
+            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 400, 32_000_000, 1 << 19, 512 << 20);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
