@@ -27,7 +27,8 @@ final class LaneRate {
     private double harm;
     private int tasks;
     private long busyNanos;
-    private long deepCutNanos;
+    private long stallNanos;
+    private double stallWeight;
     private double heldShare;
     private long heldReportNanos;
 
@@ -35,7 +36,7 @@ final class LaneRate {
     LaneRate(boolean eager, long nowNanos) {
         this.eager = eager;
         busyNanos = nowNanos;
-        deepCutNanos = nowNanos;
+        stallNanos = nowNanos;
         heldReportNanos = nowNanos;
     }
 
@@ -82,11 +83,14 @@ final class LaneRate {
         }
 
         if (verdict == UsualLatency.Verdict.VERY_SLOW) {
-            // One stall holds up every write in flight, and none of them says anything about the rate after its cut.
-            if (startNanos - deepCutNanos < 0) {
+            // One stall holds up every write in flight, and together they earn no more than one full cut.
+            if (startNanos - stallNanos >= 0) {
+                stallNanos = nowNanos;
+                stallWeight = 0;
+            } else if (stallWeight >= 1) {
                 return;
             }
-            deepCutNanos = nowNanos;
+            stallWeight += weight;
         }
         double step = switch (verdict) {
             case USUAL -> !limiting(nowNanos) ? 0 : weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH);
