@@ -173,7 +173,8 @@ public final class TableReader {
             Question question, TableState state, long after, long limit, SharedFetches fetches, ReadTrace trace) {
         TableView view = view(state, question.start().instant());
         IndexSpec index = question.index();
-        CandidateFinder finder = new CandidateFinder(view, ready(state.index(index.id())), question.ranges(), trace);
+        CandidateFinder finder =
+                new CandidateFinder(view, ready(view.state().index(index.id())), question.ranges(), trace);
         RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
         return Lookup.rows(view, finder, fetcher, trace, after, limit);
     }
@@ -209,8 +210,13 @@ public final class TableReader {
         return dead;
     }
 
+    /** The view has a newer state if settling has overtaken this one. */
     private TableView view(TableState state, long instant) {
-        return TableView.of(readers, fanout, tail, state, instant);
+        TableView view = TableView.of(readers, fanout, tail, state, instant);
+        while (view == null) {
+            view = TableView.of(readers, fanout, tail, source.fresh(), instant);
+        }
+        return view;
     }
 
     private static Index ready(Index index) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
 record TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
-    static TableView of(Readers readers, Fanout fanout, RollingTail rolling, TableState state, long instant) {
+    /** Null if the state is too old for the tail. */
+    static @Nullable TableView of(Readers readers, Fanout fanout, RollingTail rolling, TableState state, long instant) {
         state.checkReadable(instant);
         Long lastCommit = state.tail().commits().floorKey(instant);
         long lastWrite = lastCommit == null ? 0 : lastCommit;
@@ -24,6 +25,9 @@ record TableView(Readers readers, Fanout fanout, TableState state, long instant,
                 settledInstant(state),
                 lastWrite,
                 (after, through) -> Readers.partsOf(state.tail().between(after, through)));
+        if (tail == null) {
+            return null;
+        }
         return new TableView(
                 readers,
                 fanout,

@@ -1,5 +1,6 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ public final class RollingTail {
     /** Settled writes stay this long, for readers that took their table state just before the settling. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
+    /** Once a load from nothing has taken this long, other readers are better served by another server. */
+    private static final Duration PATIENCE_WHEN_COLD = Duration.ofSeconds(2);
+
     private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
 
     /** The parts of the commits in {@code (after, through]}, in write order. */
@@ -32,11 +36,13 @@ public final class RollingTail {
 
     private record Floor(long instant, long seenAtNanos) {}
 
+    private record Extension(CompletableFuture<?> done, long startNanos, boolean cold) {}
+
     private final TailLoader loader;
     private final TailBudget budget;
     private final Scheduler scheduler;
     private final AtomicReference<Held> held = new AtomicReference<>(new Held(TailIndex.EMPTY, -1, -1));
-    private final AtomicReference<@Nullable CompletableFuture<?>> extending = new AtomicReference<>();
+    private final AtomicReference<@Nullable Extension> extending = new AtomicReference<>();
     private final AtomicBoolean merging = new AtomicBoolean();
     private volatile Floor floor = new Floor(-1, 0);
 
@@ -46,8 +52,11 @@ public final class RollingTail {
         this.scheduler = scheduler;
     }
 
-    /** A tail with at least the commits in {@code (settled, through]}. */
-    public TailIndex covering(long settled, long through, Commits commits) {
+    /**
+     * A tail with at least the commits in {@code (settled, through]}. Null if some of them have been settled and let go,
+     * so that the reader needs a newer state. Loading them again for each such reader would overwhelm the server.
+     */
+    public @Nullable TailIndex covering(long settled, long through, Commits commits) {
         release(settled);
         if (through <= settled) {
             return TailIndex.EMPTY;
@@ -55,24 +64,36 @@ public final class RollingTail {
         while (true) {
             Held now = held();
             if (now.after() > settled) {
-                return loader.load(commits.between(settled, through));
+                return null;
             }
             if (now.through() >= through && !now.tail().lost()) {
                 return now.tail();
             }
-            CompletableFuture<?> mine = new CompletableFuture<>();
-            CompletableFuture<?> theirs = extending.compareAndExchange(null, mine);
+            Extension mine = new Extension(new CompletableFuture<>(), scheduler.nanoTime(), now.through() <= settled);
+            Extension theirs = extending.compareAndExchange(null, mine);
             if (theirs != null) {
-                scheduler.await(theirs);
+                await(theirs);
                 continue;
             }
             try {
                 extend(settled, through, commits);
             } finally {
                 extending.set(null);
-                mine.complete(null);
+                mine.done().complete(null);
             }
             merge();
+        }
+    }
+
+    private void await(Extension extension) {
+        if (!extension.cold()) {
+            scheduler.await(extension.done());
+            return;
+        }
+        Duration left = PATIENCE_WHEN_COLD.minus(scheduler.since(extension.startNanos()));
+        if (left.isNegative() || !scheduler.awaitDone(extension.done(), left)) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "This server is still loading the table's unsettled keys. Try again, or ask another server.");
         }
     }
 

@@ -25,14 +25,16 @@ public final class TailLoader {
 
     /** Each segment passes through {@code place} as soon as it is built. */
     List<TailSegment> segments(List<PartKeys> parts, UnaryOperator<TailSegment> place) {
+        List<List<TailSegment.Span>> groups = group(parts);
+        int readsPerSegment = PARALLEL_READS / Math.max(1, Math.min(PARALLEL_SEGMENTS, groups.size()));
         return scheduler.map(
-                group(parts),
+                groups,
                 PARALLEL_SEGMENTS,
                 spans -> place.apply(TailSegment.of(
                         spans,
                         scheduler.map(
                                 spans,
-                                PARALLEL_READS,
+                                readsPerSegment,
                                 span -> keySets.hashes(span.part().keys())))));
     }
 

@@ -14,6 +14,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +87,35 @@ class TailSearchTest {
 
         assertThatThrownBy(() -> check(spilled, "k7", WriteOrder.endOf(0), 1)).hasMessageContaining("Try again");
         check(rolling.covering(0, 1, this::between), "k7", WriteOrder.endOf(0), 1);
+    }
+
+    @Test
+    void aSlowFirstLoadTurnsOthersAwayAndIsNotRepeatedOnceSettlingHasOvertakenIt() {
+        LongStream.rangeClosed(1, 3).forEach(instant -> write(instant, 0, List.of("a")));
+        RollingTail rolling = rolling(1_000, Scratch.IN_HEAP);
+        CompletableFuture<?> begun = new CompletableFuture<>();
+        CompletableFuture<?> mayEnd = new CompletableFuture<>();
+        AtomicInteger loads = new AtomicInteger();
+        RollingTail.Commits slow = (after, through) -> {
+            loads.incrementAndGet();
+            begun.complete(null);
+            scheduler.await(mayEnd);
+            return between(after, through);
+        };
+        CompletableFuture<TailIndex> first = scheduler.fork(() -> rolling.covering(0, 3, slow));
+        scheduler.await(begun);
+
+        // These also tell the tail that instant 2 is settled, and it lets go of that after its grace.
+        for (int i = 0; i < 3; i++) {
+            assertThatThrownBy(() -> rolling.covering(2, 3, slow)).hasMessageContaining("still loading");
+        }
+        scheduler.sleep(Duration.ofMillis(2100));
+        assertThatThrownBy(() -> rolling.covering(2, 3, slow)).hasMessageContaining("still loading");
+        mayEnd.complete(null);
+
+        assertThat(scheduler.await(first)).isNull();
+        check(rolling.covering(2, 3, slow), "a", WriteOrder.endOf(2), 3);
+        assertThat(loads).hasValue(1);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidemark.store.Slice;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,11 @@ public final class HedgedStore extends ForwardingStore {
     private static final double STEP_DOWN = 0.99;
     private static final double STEP_UP = Math.pow(STEP_DOWN, -9);
 
+    /** With more in flight the server or the store is overloaded, and further threads and requests would add to that. */
+    static final int MOST_IN_FLIGHT = 256;
+
     private final Scheduler scheduler;
+    private final AtomicInteger inFlight = new AtomicInteger();
     private final AtomicLong patienceNanos =
             new AtomicLong(Duration.ofMillis(50).toNanos());
 
@@ -62,16 +67,30 @@ public final class HedgedStore extends ForwardingStore {
         return hedge(() -> inner.stat(location));
     }
 
+    private <T> CompletableFuture<T> send(Supplier<T> request) {
+        inFlight.incrementAndGet();
+        return scheduler.fork(() -> {
+            try {
+                return request.get();
+            } finally {
+                inFlight.decrementAndGet();
+            }
+        });
+    }
+
     private <T> T hedge(Supplier<T> request) {
-        CompletableFuture<T> first = scheduler.fork(request);
+        if (inFlight.get() >= MOST_IN_FLIGHT) {
+            return request.get();
+        }
+        CompletableFuture<T> first = send(request);
         boolean inTime = scheduler.awaitDone(first, Duration.ofNanos(patienceNanos.get()));
         double step = inTime ? STEP_DOWN : STEP_UP;
         patienceNanos.updateAndGet(
                 nanos -> Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, (long) (nanos * step))));
-        if (inTime) {
+        if (inTime || inFlight.get() >= MOST_IN_FLIGHT) {
             return scheduler.await(first);
         }
-        CompletableFuture<T> second = scheduler.fork(request);
+        CompletableFuture<T> second = send(request);
         try {
             return scheduler.await(first.applyToEither(second, answer -> answer));
         } catch (TidemarkException e) {
