@@ -67,6 +67,22 @@ class WrappersTest extends StoreContract {
     }
 
     @Test
+    void aStoreThatIsSwampedGetsFewHedges() {
+        AtomicInteger requests = new AtomicInteger();
+        ObjectStore slow = new ForwardingStore(new MemoryStore()) {
+            @Override
+            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                requests.incrementAndGet();
+                scheduler.sleep(Duration.ofSeconds(3));
+                return request.get();
+            }
+        };
+        HedgedStore hedged = new HedgedStore(slow, scheduler);
+        scheduler.map(Collections.nCopies(600, "a"), 600, hedged::stat);
+        assertThat(requests).hasValueLessThan(900);
+    }
+
+    @Test
     void delaysHaveTheStatedMedianAndP99() {
         List<Long> millis = new ArrayList<>();
         Random seeded = new Random(1);

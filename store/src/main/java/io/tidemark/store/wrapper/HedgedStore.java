@@ -28,7 +28,7 @@ public final class HedgedStore extends ForwardingStore {
     private static final double STEP_UP = Math.pow(STEP_DOWN, -9);
 
     /** With more in flight the server or the store is overloaded, and further threads and requests would add to that. */
-    static final int MOST_IN_FLIGHT = 256;
+    private static final int MOST_IN_FLIGHT = 256;
 
     private final Scheduler scheduler;
     private final AtomicInteger inFlight = new AtomicInteger();
