@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one experiment of docs/performance/lookups.md. It needs 32 cores, and 120 GB of memory for "billion" and "wide".
-# Usage: lookups.sh billion|wide|minio|delay|soak|standing|tail|hot-key
+# Usage: lookups.sh billion|wide|minio|delay|soak|standing|settling|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/dev/shm/tidemark-lookups}
@@ -40,15 +40,26 @@ case $experiment in
       --postcodes-per-second 0 --warm-seconds 0 --lookup-seconds 20 --windows cold
     ;;
   soak)
-    "$tidemark" bench soak --dir "$dir" --rows 50000000 --servers 3 --server-heap-mib 1536 --worker-heap-mib 4096 \
-      --server-jvm=-XX:ActiveProcessorCount=4 --rate 60 --rows-per-commit 150 --retain-seconds 5 --hold-seconds 2 \
-      --node-arg=--set=upkeep_millis=2000 --node-arg=--cache-mib=256 --keys-per-second 1000 --postcodes-per-second 0 \
-      --lookup-seconds 18
+    # The standard ingest in miniature: a sixtieth of the rows, and time 7.5 times as fast.
+    on_cluster soak --rows 50000000 --rate 7.5 --rush 10 --rows-per-commit 150 --retain-seconds 8 --hold-seconds 16 \
+      --node-arg=--set=upkeep_millis=8000 --node-arg=--set=small_run_rows=4369 --node-arg=--cache-mib=64 \
+      --keys-per-second 2000 --postcodes-per-second 0 --lookup-seconds 24 "$@"
     ;;
   standing)
     "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 100000000 --server-heap-mib 1536 \
       --worker-heap-mib 3072 --early-commits 1 --late-commits 1000 --keys-per-second 10 --postcodes-per-second 0.1 \
       --lookup-seconds 1 "$@"
+    ;;
+  settling)
+    generate --rows 100000000
+    for rows in 18000 4500 1125; do
+      for rows_per_key in 1 1000000; do
+        "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 100000000 --server-heap-mib 1536 \
+          --worker-heap-mib 3072 --early-commits 1 --late-commits 400 --hold-seconds 0 --rows-per-commit $rows \
+          --upkeep-seconds 14 --keys-per-second 10 --postcodes-per-second 0 --lookup-seconds 1 \
+          --node-arg=--set=settle_rows_per_key=$rows_per_key
+      done
+    done
     ;;
   tail)
     TIDEMARK_JAVA_OPTS=-Xmx8g "$tidemark" bench tail --alternatives

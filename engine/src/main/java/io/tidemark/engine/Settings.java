@@ -17,7 +17,7 @@ import java.util.Map;
  * @param segmentRows the most rows that a backfill puts into one run
  * @param smallRunRows runs below this size form the lowest merge tier
  * @param settleKeys the most keys that one round settles
- * @param settleRowsPerKey settling goes through a record-key run that has this many rows for each key of the round
+ * @param settleRowsPerKey settling goes through the record-key index if the table has this many rows for each key of the round
  * @param tailHeapKeys the most unsettled keys of a table that a server holds in its heap; the rest go to its disk
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file

@@ -33,6 +33,9 @@ final class SuspectSearch {
     /** An entry is this many times cheaper to pass over than a row's key is to read. */
     private static final int ENTRIES_PER_ROW = 16;
 
+    /** A run needs only this fraction of the rows that the table needs. Smaller ones are recent, where most updates land. */
+    private static final int RUN_DISCOUNT = 10;
+
     private record Search(long runId, Run run, List<CompletableFuture<Suspects>> tasks) {}
 
     private final Term term;
@@ -55,11 +58,16 @@ final class SuspectSearch {
         if (index == null || keys == 0 || keys > MAX_KEYS) {
             return narrowed;
         }
+        // Updates of old keys spread over the whole table, so its size says how thinly a run's suspects lie.
+        long rowsPerKey = term.settings().settleRowsPerKey();
+        if (files.stream().mapToLong(DataFile::rows).sum() / keys < rowsPerKey) {
+            return narrowed;
+        }
         Set<Long> unsettled = files.stream().map(DataFile::id).collect(Collectors.toSet());
         List<Search> searches = new ArrayList<>();
         for (StoredRun stored : index.coverage().runs().values()) {
             Run run = stored.run().retaining(unsettled::contains);
-            if (IndexTasks.coveredRows(List.of(run)) / keys >= term.settings().settleRowsPerKey()) {
+            if (IndexTasks.coveredRows(List.of(run)) / keys >= Math.ceilDiv(rowsPerKey, RUN_DISCOUNT)) {
                 searches.add(new Search(stored.id(), run, start(run)));
             }
         }

@@ -84,7 +84,8 @@ public final class SharedCacheStore extends ForwardingStore {
         List<byte @Nullable []> cached = cached(excerpt);
         boolean missed = cached.stream().anyMatch(Objects::isNull);
         missRate += ((missed ? 1 : 0) - missRate) * MISS_SMOOTHING;
-        if (!missed) {
+        // A large read takes long on any store, so the gate would misjudge it.
+        if (!missed || !small(excerpt)) {
             return withRest(excerpt, cached, scheduler);
         }
         boolean waited = gate.enter();
@@ -122,7 +123,7 @@ public final class SharedCacheStore extends ForwardingStore {
         long startNanos = scheduler.nanoTime();
         Iterator<ByteBuffer> read =
                 inner.readParts(excerpt.withParts(missing), scheduler).iterator();
-        if (!missing.isEmpty()) {
+        if (!missing.isEmpty() && small(excerpt)) {
             gate.took(scheduler.since(startNanos));
         }
         return cached.stream()
