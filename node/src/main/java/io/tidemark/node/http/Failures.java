@@ -67,7 +67,11 @@ final class Failures {
         ErrorCode code = switch (response.getStatus()) {
             case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 -> ErrorCode.TOO_LARGE;
             case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
-            case HttpStatus.INTERNAL_SERVER_ERROR_500 -> ErrorCode.INTERNAL;
+            case HttpStatus.INTERNAL_SERVER_ERROR_500 ->
+                // Jetty gives this status also to a request that a stopping server cuts short.
+                request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof Throwable cause
+                        ? classify(cause).code()
+                        : ErrorCode.INTERNAL;
             default -> ErrorCode.INVALID;
         };
         response.setStatus(code.httpStatus());
