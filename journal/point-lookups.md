@@ -1,7 +1,8 @@
 # Getting to 5,000 lookups a second
 
 Every answer was right from the first run. Speed took these steps, each found by a profile or a failed run.
-[docs/performance/lookups.md](../docs/performance/lookups.md) has the final figures.
+[docs/performance/lookups.md](../docs/performance/lookups.md) has the final figures, and
+[cold-lookups.md](cold-lookups.md) the work on distant and small stores.
 
 | Seen | Cause | Change |
 | --- | --- | --- |
@@ -30,11 +31,30 @@ lookup takes 2.5 ms of CPU against 0.9.
 
 A keeper never waits for the store on an asker's behalf. If it did, a slow store could not be told from a frozen keeper.
 
+## The stall every four seconds
+
+The p99 on a billion rows was 13 to 20 ms, all of it from one second in four. We suspected the servers' collector,
+checkpoints, stragglers' files and the host. Logs of collections and safepoints from every process settled it in one run: the
+*benchmark's* JVM, on the default G1, paused for 25 to 36 ms every 3.8 s, and an open loop charges that to the lookups that
+fall due. `bench` now runs on ZGC. The servers already did, and should: on 100 million rows at 5,000 a second, two windows
+had a p99 of 3.7 and 4.6 ms with ZGC, and 6.8 and 15.1 with G1.
+
+| One billion rows, one machine, one after the other | Three windows of mixed keys | Uniform keys | Beside postcodes |
+| --- | ---: | ---: | ---: |
+| p99 at `dcafee3` | 32, 46, 35 | 62 | 37 |
+| With the benchmark on ZGC, and the changes below | 4.3, 3.8, 5.4 | 5.0 | 8.5 |
+
+So most of this gain is a better measurement, not a faster product. A user's client on G1 will see its own pauses too.
+
+## A postcode's first row
+
+It took up to 132 ms. Two causes were found by reading, and removed together: at most 62 ms.
+
+- The first window kept 65,536 addresses, so it sorted twice that many, several times, before any fetch. It now keeps 2,048.
+- Rows were sent once 20 ms had passed *and the next row had come*. If two batches were done in 19 ms, the first row waited
+  for the third, of 512 files. Sending the first 16 rows of every answer at once was wrong: `DamageTest` showed that a small
+  answer could then no longer report damage by its status. Only an answer with over 512 candidates is sent early.
+
 ## Not done
 
-- **Cold lookups miss 500 ms** (716). Starting the lookup while the log's end is being confirmed would take two or three of
-  its requests off the chain. But the work must be redone if a commit has arrived, and doubling a cold server's reads makes
-  the next point worse.
-- **A cold start at a high rate collapses on MinIO**: 625 key lookups and 2 postcode lookups a second gave a p50 of 20 s, since the
-  cache's fills queue behind the lookups that need them. The limit on requests in progress bounds memory, but not this.
 - **`count` fetches keys** under ingest, because only a row's key can say whether the tail supersedes it.

@@ -13,7 +13,7 @@ only those rows' keys and apply the usual rule, so a false hit can cost a read b
 not opened. One with more than a suspect for every 1,024 rows is read in full, which also bounds what passes through the
 sequencer. Small runs and debt are always read in full: recent files are where most updates land.
 
-Both ways stay in the product. `settle_rows_per_key` chooses for each run.
+Both ways stay in the product. `settle_rows_per_key` chooses between them.
 
 ## Measured
 
@@ -35,7 +35,21 @@ quarter of the CPU for four times the requests, which on S3 would be a loss. The
 suspects, and each costs a page. The gain should grow with the table, because suspects thin out: at 30 billion rows a
 five-minute round has about two for each file. That is arithmetic, not a measurement.
 
-The default of 40 was chosen before this measurement and is probably too low; a few hundred looks right.
+`lookups.sh settling` then varied the size of a round: 400 commits and two requested rounds, each pair side by side on 4 cores each, once.
+The figures are for each commit.
+
+| Rows for each key of a round, about | CPU ms: index / every key | MB read | Requests |
+| ---: | ---: | ---: | ---: |
+| 30 | 242 / 234 | 18.0 / 15.0 | 36 / 28 |
+| 130 | 157 / 196 | 10.2 / 14.0 | 128 / 29 |
+| 500 | 150 / 207 | 8.0 / 15.2 | 83 / 30 |
+
+At 30 most files have too many suspects and are read in full after all, so the search is pure loss. The first default, 40, was
+a guess and too low. It is now 400, where the bytes halve and the requests have begun to fall. The test is of the *table's* rows:
+applied to each run, as it first was, it would have kept every round of over 5 million keys away from the index.
+
+The first of those six runs failed its checks, and its output was not kept. In about 30 repeats the only fault was a write that got
+500 from a server that the benchmark was restarting, which is fixed. No answer was wrong in them.
 
 A first comparison, with rounds on their own schedule, seemed to show a third less CPU. It was worthless: one side had
 finished two rounds and the other one.

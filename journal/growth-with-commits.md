@@ -1,0 +1,27 @@
+# What grows in 140,000 commits
+
+Nothing that a lookup pays for should be over 1.5 times as large after 140,000 commits as after 5,000.
+
+## The heap did not double
+
+The first soak reported 627 MB and then 1,244. It read the heap in use some time *after* a collection, under load, so it
+mostly counted fresh garbage. A histogram of live objects gives 92 and 107 MB with a cache of 64. The growth is the receipts
+that stop a request or a part from committing twice: about 110 bytes a commit, which level off after `request_seconds`.
+
+## The soak hid what did grow
+
+It ran 400 commits a second throughout, so merging was always about 100 runs behind, and that backlog made both stages look alike.
+Once lookups left out the runs of unsettled commits, their index reads showed as 2.2 and then 8.3. That was unfair in the other direction:
+17 s after the start, two thirds of all keys were still in the tail.
+
+Now the soak is the standard ingest in miniature, with rows, tiers and upkeep scaled together, and it rushes only between the stages. So
+each stage follows 5,000 commits at the same pace, and ends on its mark.
+
+| Three servers and a worker on 8 shared cores, once each | Index reads a lookup | Runs | KB written a commit |
+| --- | ---: | ---: | ---: |
+| Merge four runs in every tier | 6.1 to 9.9 (1.62) | 11.9 to 22.5 (1.89) | 21 |
+| **Keep one run in each tier from the fifth up** | 5.8 to 6.8 (1.19) | 21.6 to 27.1 (1.25) | 26 |
+
+The count of runs is noisy, since it includes the small ones that wait for a merge. Playing both policies through 140,000 full commits
+gives a mean of 11.1 and then 15.4 runs for the first, and 10.4 and 12.1 for the second (`MergePolicyTest`). Each entry is rewritten 11.7 times in place of 7.8.
+Low tiers still wait for four runs: there a rewrite is frequent, and the runs are cached or left out.
