@@ -62,6 +62,5 @@ replies first and then discards the rest of the body without holding a thread.
 
 ## Low priority for local workers
 
-`cluster up` gives each node a session of its own, so that it outlives the terminal. With Linux's autogroup scheduling, which
-is common on desktops and VMs, CPUs are shared equally among sessions first, and `nice` only ranks processes within one. So
-the launcher also sets the niceness of each worker's session. A worker restarted by hand in a new session lacks that.
+`cluster up` first gave each node a session of its own, and each worker's session its niceness. That
+[made commits slow](yielding-to-ingest.md#sessions), so nodes now get only a process group.

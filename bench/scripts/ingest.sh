@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one experiment of docs/performance/ingest.md. It needs 14 cores, 35 GB of memory and 50 GB of disk.
-# Usage: ingest.sh narrow|wide folder|minio|minio-delay 1|10 [more flags of the benchmark]
+# Usage: ingest.sh narrow|wide folder|minio 1|10 [more flags of the benchmark, such as --store-delay]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 disk=${BENCH_DISK:-/var/tmp/tidemark-ingest}
@@ -11,12 +11,12 @@ mkdir -p "$disk" "$memory"
 export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms4g -Xmx4g}
 
 # The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
-flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 30 --min-commits "${MIN_COMMITS:-2000}"
+flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 32 --min-commits "${MIN_COMMITS:-2000}"
   --server-heap-mib 4000 --worker-heap-mib 5000)
 
 case $table/$store in
   narrow/folder) flags+=(--rows 300000000) ;;
-  narrow/minio*) flags+=(--rows 100000000) ;;
+  narrow/minio) flags+=(--rows 100000000) ;;
   # Full commits of wide rows would come to 150 GB before there were enough of them for a p99.
   wide/*) flags+=(--table wide --rows 1500000 --rows-per-commit $((rate == 1 ? 900 : 300))) ;;
   *) echo "Unknown table '$table' or store '$store'" >&2 && exit 2 ;;
@@ -26,8 +26,8 @@ esac
 case $store/$rate in
   folder/10) nodes=0-7 writers=8-13 ;;
   folder/1) nodes=0-3 writers=4-5 ;;
-  minio*/10) nodes=0-3 writers=10-13 minio=4-9 ;;
-  minio*/1) nodes=6-9 writers=12-13 minio=10-11 ;;
+  minio/10) nodes=0-4 writers=9-13 minio=5-8 ;;
+  minio/1) nodes=6-9 writers=12-13 minio=10-11 ;;
   *) echo "Unknown store '$store' or rate '$rate'" >&2 && exit 2 ;;
 esac
 
@@ -36,6 +36,5 @@ if [[ $store == folder ]]; then
 else
   flags+=(--dir "$memory" --data "$memory/data" --minio --minio-cpus "$minio")
 fi
-[[ $store != minio-delay ]] || flags+=(--store-delay)
 
 exec taskset -c "$writers" "$tidemark" bench build "${flags[@]}" --cpus "$nodes" "$@"

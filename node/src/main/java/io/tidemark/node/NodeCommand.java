@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.client.warm.PartWarmUp;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.node.local.ProcessGroup;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -34,6 +35,7 @@ public final class NodeCommand implements Callable<Integer> {
     private NodeOptions options;
 
     public static void main(String[] arguments) {
+        ProcessGroup.leaveIfAsked();
         System.exit(new CommandLine(new NodeCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -3,7 +3,6 @@ package io.tidemark.engine.command;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.pace.Load;
 import io.tidemark.engine.pace.Write;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
@@ -33,8 +32,6 @@ public record Commit(
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
     /** A bulk import is slow whatever a build does. */
     private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
-
-    private static final int USUAL_ROUNDS_IN_TAIL = 2;
 
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
@@ -91,10 +88,8 @@ public record Commit(
         }
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
             term.board()
-                    .wrote(new Write(
-                            term.state().id(),
-                            storingTime().plus(term.scheduler().since(startNanos)),
-                            load(term, committed)));
+                    .wrote(write(
+                            term, committed, storingTime().plus(term.scheduler().since(startNanos))));
         }
         return instant;
     }
@@ -107,16 +102,18 @@ public record Commit(
                 .orElse(Duration.ZERO);
     }
 
-    /** A commit counts for more the further settling has fallen behind, until it gets the pace that it needs. */
-    private static double load(Term term, Committed committed) {
+    private static Write write(Term term, Committed committed, Duration time) {
         long bytes = committed.parts().stream()
                 .map(Part::data)
                 .filter(Objects::nonNull)
                 .mapToLong(ParquetSource::size)
                 .sum();
-        double rounds =
-                (double) term.state().tail().keyCount() / term.settings().settleKeys();
-        return Load.ofCommit(bytes) * Math.pow(2, Math.clamp(rounds - USUAL_ROUNDS_IN_TAIL, 0, 10));
+        TableState state = term.state();
+        return new Write(
+                state.id(),
+                time,
+                bytes,
+                (double) state.tail().keyCount() / term.settings().settleKeys());
     }
 
     @Override

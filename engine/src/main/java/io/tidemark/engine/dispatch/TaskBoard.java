@@ -269,9 +269,10 @@ public final class TaskBoard {
                 : usefulUpkeepTasks;
     }
 
-    /** A build that waits for its pace gains nothing from more slots. */
+    /** A build that waits for its pace gains nothing from more slots, and a long one must not let the tail grow. */
     private int buildSlotsPerUpkeepSlot() {
-        return governor.limits(Lane.BUILD, scheduler.nanoTime()) ? 1 : BUILD_SLOTS_PER_UPKEEP_SLOT;
+        long now = scheduler.nanoTime();
+        return governor.limits(Lane.BUILD, now) || governor.upkeepIsBehind(now) ? 1 : BUILD_SLOTS_PER_UPKEEP_SLOT;
     }
 
     private @Nullable Ticket next(Seat seat) {

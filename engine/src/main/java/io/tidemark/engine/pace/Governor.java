@@ -29,6 +29,8 @@ public final class Governor {
     private static final double WRITES_PER_SECOND_OF_FULL_WEIGHT = 8;
     private static final double AMPLE_RATE_PER_TASK = 100;
     private static final int LEAST_UPKEEP_TASKS = 4;
+    private static final int USUAL_ROUNDS_IN_TAIL = 2;
+    private static final int MOST_EXCESS_ROUNDS = 10;
     private static final int MOST_TABLES = 256;
 
     private final Map<String, UsualLatency> usualByTable = new LinkedHashMap<>(16, 0.75f, true);
@@ -37,11 +39,13 @@ public final class Governor {
     private double writesPerSecond;
     private double ingestPerSecond;
     private long lastWriteNanos;
+    private long behindNanos;
 
     public Governor(long nowNanos) {
         upkeep = new LaneRate(false, nowNanos);
         build = new LaneRate(true, nowNanos);
         lastWriteNanos = nowNanos - QUIET_NANOS;
+        behindNanos = lastWriteNanos;
     }
 
     public void wrote(Write write, int slots, long nowNanos) {
@@ -49,7 +53,12 @@ public final class Governor {
         double kept = Math.exp((lastWriteNanos - nowNanos) / INGEST_MEMORY_NANOS);
         double perSecond = 1e9 / INGEST_MEMORY_NANOS;
         writesPerSecond = writesPerSecond * kept + perSecond;
-        ingestPerSecond = ingestPerSecond * kept + perSecond * write.load();
+        // A commit counts for more the further settling has fallen behind, until it gets the pace that it needs.
+        double excessRounds = Math.clamp(write.roundsInTail() - USUAL_ROUNDS_IN_TAIL, 0, MOST_EXCESS_ROUNDS);
+        ingestPerSecond = ingestPerSecond * kept + perSecond * Load.ofCommit(write.bytes()) * Math.pow(2, excessRounds);
+        if (excessRounds >= 1) {
+            behindNanos = nowNanos;
+        }
 
         lastWriteNanos = nowNanos;
         double least = LEAST_RATE + LEAST_RATE_PER_SLOT * slots;
@@ -102,6 +111,11 @@ public final class Governor {
         }
         double useful = upkeep.limiting(nowNanos) ? upkeep.rate() / AMPLE_RATE_PER_TASK : running * 1.125 + 1;
         return (int) Math.max(LEAST_UPKEEP_TASKS, useful);
+    }
+
+    /** Whether some table's tail is far longer than usual. */
+    public boolean upkeepIsBehind(long nowNanos) {
+        return nowNanos - behindNanos < QUIET_NANOS;
     }
 
     public double buildShare(long nowNanos) {

@@ -1,7 +1,7 @@
 package io.tidemark.engine.pace;
 
 /** One measure for requests and bytes. A unit is about a millisecond of a store's CPU, as measured on MinIO. */
-public final class Load {
+final class Load {
     static final double REQUEST = 1;
 
     private static final double READ_BYTES_PER_UNIT = 1 << 20;
@@ -10,7 +10,7 @@ public final class Load {
 
     private Load() {}
 
-    public static double ofCommit(long bytes) {
+    static double ofCommit(long bytes) {
         return REQUESTS_PER_COMMIT * REQUEST + ofWriting(bytes);
     }
 

@@ -6,6 +6,6 @@ import java.time.Duration;
  * What the governor learns from one commit.
  *
  * @param time storing its parts, as far as their writers told, and the commit call
- * @param load the {@link Load} by which it raises the least pace of upkeep
+ * @param roundsInTail how many rounds of settling the table's tail would take
  */
-public record Write(String table, Duration time, double load) {}
+public record Write(String table, Duration time, long bytes, double roundsInTail) {}

@@ -13,13 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GovernorTest {
     private static final long MILLI = 1_000_000;
     private static final int SLOTS = 8;
-    private static final double LOAD = 8;
+    private static final long BYTES = 500_000;
     /** What the build would use with no limit. */
     private static final double DEMAND = 20_000;
 
     private final Governor governor = new Governor(0);
     private final Random random = new Random(1);
     private long gapMillis = 150;
+    private double roundsInTail = 1;
     private long now;
 
     @Test
@@ -79,7 +80,18 @@ class GovernorTest {
     void upkeepsLeastPaceFollowsIngest() {
         gapMillis = 15;
         idle(60, 1);
-        assertThat(governor.pace(now).upkeep()).isGreaterThan(1.5 * LOAD * 1000 / gapMillis);
+        assertThat(governor.pace(now).upkeep()).isGreaterThan(1.5 * Load.ofCommit(BYTES) * 1000 / gapMillis);
+    }
+
+    @Test
+    void anOverlongTailHurriesUpkeep() {
+        idle(60, 1);
+        double usual = governor.pace(now).upkeep();
+        assertThat(governor.upkeepIsBehind(now)).isFalse();
+        roundsInTail = 7;
+        idle(60, 1);
+        assertThat(governor.pace(now).upkeep()).isGreaterThan(5 * usual);
+        assertThat(governor.upkeepIsBehind(now)).isTrue();
     }
 
     @Test
@@ -99,7 +111,8 @@ class GovernorTest {
         double before = governor.pace(now).build();
         now += 1000 * MILLI;
         for (int i = 0; i < 6; i++) {
-            governor.wrote(new Write("table", Duration.ofMillis(900 - 100 * i), LOAD), SLOTS, now + i * MILLI);
+            governor.wrote(
+                    new Write("table", Duration.ofMillis(900 - 100 * i), BYTES, roundsInTail), SLOTS, now + i * MILLI);
         }
         assertThat(governor.pace(now).build()).isBetween(before / 3, before / 2);
     }
@@ -128,6 +141,6 @@ class GovernorTest {
     private void write(double slowdown) {
         now += gapMillis * MILLI;
         long nanos = (long) ((10 + random.nextExponential() * 3) * MILLI * slowdown);
-        governor.wrote(new Write("table", Duration.ofNanos(nanos), LOAD), SLOTS, now);
+        governor.wrote(new Write("table", Duration.ofNanos(nanos), BYTES, roundsInTail), SLOTS, now);
     }
 }

@@ -134,7 +134,6 @@ public final class LocalCluster {
             long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
             for (Map.Entry<String, Process> entry : started.entrySet()) {
                 awaitReady(node(entry.getKey()), entry.getValue(), deadline);
-                Processes.shareNicenessWithSession(entry.getValue());
             }
             ready = true;
         } catch (IOException e) {

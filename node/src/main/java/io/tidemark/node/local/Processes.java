@@ -18,13 +18,6 @@ import java.util.concurrent.locks.LockSupport;
 final class Processes {
     private static final Duration GRACE = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(20);
-    private static final Path SETSID = Path.of("/usr/bin/setsid");
-
-    private static final int SESSION_ATTEMPTS = 10;
-    /** Fields of /proc/PID/stat, counted from the one after the program's name. */
-    private static final int STAT_SESSION = 3;
-
-    private static final int STAT_NICE = 16;
 
     private Processes() {}
 
@@ -33,12 +26,10 @@ final class Processes {
         return "-Dtidemark.node=" + nodeDir;
     }
 
-    /** The process gets a session of its own, so that it outlives the terminal and the caller's process group. */
+    /** The process outlives the terminal and the caller's process group. */
     static Process start(LocalNode node, Map<String, String> environment, Path log) throws IOException {
         List<String> command = new ArrayList<>(node.command());
-        if (Files.isExecutable(SETSID)) {
-            command.addFirst(SETSID.toString());
-        }
+        command.addFirst("nohup");
         Files.createDirectories(log.getParent());
         Files.createDirectories(Path.of(node.dir()));
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -46,30 +37,8 @@ final class Processes {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
         builder.environment().putAll(environment);
+        builder.environment().put(ProcessGroup.LEAVE_VARIABLE, "true");
         return builder.start();
-    }
-
-    /**
-     * Linux may share the CPUs out among sessions first, and then a process's niceness counts only within its own. So
-     * the session that {@link #start} made for a process gets that process's niceness too.
-     */
-    static void shareNicenessWithSession(Process process) {
-        Path folder = Path.of("/proc", Long.toString(process.pid()));
-        for (int attempt = 0; attempt < SESSION_ATTEMPTS && Files.exists(folder.resolve("autogroup")); attempt++) {
-            try {
-                String stat = Files.readString(folder.resolve("stat"));
-                List<String> fields =
-                        List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" "));
-                String nice = fields.get(STAT_NICE);
-                if (Long.parseLong(fields.get(STAT_SESSION)) == process.pid() && Integer.parseInt(nice) > 0) {
-                    Files.writeString(folder.resolve("autogroup"), nice);
-                }
-                return;
-            } catch (IOException tooSoon) {
-                // An ordinary user may make ten such changes a second.
-                pause();
-            }
-        }
     }
 
     static List<ProcessHandle> find(List<LocalNode> nodes) {
