@@ -14,7 +14,7 @@ machine whose other cores were busy. A p99 of 2,000 commits moves by a fifth bet
 
 The two probes here were throw-away programs.
 
-**CPU priority was the first guess, and wrong.** A probe that passes work between two threads, beside five spinning processes on
+**CPU priority was the first guess, and seemed wrong.** A probe that passes work between two threads, beside five spinning processes on
 four cores, had a median of 2.3 ms with the spinners at nice 10, 2.3 at nice 19, 2.4 under `SCHED_IDLE` and 2.5 with no spinners.
 Nice 10 stayed, since a lower priority would only starve heartbeats.
 
@@ -49,7 +49,7 @@ store by itself, but misses S3 uploads, whose parts go out in the background, an
 We had three guesses about the second design's failure, and had argued over p99s without testing any. `--list-commits` gave a time series,
 which settled it in three runs.
 
-- **With the store in memory there was no rise at all** (-3%). So CPU was not the cause, even with the worker on the server's cores.
+- **With the store in memory there was no rise at all** (-3%). So CPU alone was not the cause, even with the worker on the server's cores.
 - **On MinIO the backfill was the smaller half.** Writes of 300 to 1,000 ms came while settling and compaction ran, and went on after the
   build had ended. Upkeep made up to 4,600 requests a second, in bursts of 96, and nothing governed it. Meanwhile the governor starved the build for
   harm that the build was not doing.
@@ -64,6 +64,21 @@ which settled it in three runs.
 - **Each write asked the store twice whether the log had grown,** only to learn of new indexes. A stale answer makes a straggler and nothing worse, so
   the sequencer now answers from memory. We suspected that these requests also met the sequencer's put in MinIO's lock on the same key. The
   call's p99 while idle went from 46-49 ms to 32-44.
+
+## Sessions
+
+At the standard rate on four shared cores, the median commit call on a disk was 5.9 ms with the worker idle and 11 ms whenever it was busy, even when it
+only read. So CPU priority was not the wrong guess that the first probe had made it: that probe ran in one session, and `cluster up` gave each node
+its own, which Linux schedules as separate groups. Three synced writes in a row, beside four spinning processes on four cores:
+
+| The spinners are in | Median, ms, in two rounds |
+| --- | --- |
+| The same session, at nice 10 | 2.0, 2.2 |
+| The same session, under `SCHED_IDLE` | 2.0, 2.3 |
+| Their own sessions, each at nice 10 or 19 | 21.9 in all four |
+| The same, and under `SCHED_IDLE` | 12.2, 13.6 |
+
+It was a throw-away script, and a cluster ran on the same cores. A local cluster's nodes now share their launcher's session.
 
 ## What went wrong in the controller
 
@@ -83,7 +98,9 @@ which settled it in three runs.
 Uploading in parts of 5 MiB in place of 16 changed nothing (3.8% of writes over 60 ms, against 3.3%). We had blamed large puts. Matching
 slow writes against a log of all requests showed the opposite: a quarter of the moments at which settling read many small key sets had a slow write, and 2 to 3% of
 those with large reads or compaction's uploads. At this ingest, writers and the upkeep that they cause take about three quarters of what MinIO
-can do on 4 cores. No pacing makes room that is not there, so the final runs give it 6.
+can do on 4 cores. No pacing makes room that is not there. Taking a core from the nodes for it
+failed too: on 4 cores they could not settle and compact tenfold ingest beside a build, and the tail grew to 174 million keys. Upkeep now gets half
+the slots while a tail is overlong.
 
 ## Two faults of sharing that the gauges showed
 
