@@ -26,6 +26,8 @@ final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
     private static final Duration SILENCE = Duration.ofMillis(1250);
+    /** A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. */
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(8);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -39,6 +41,7 @@ final class Succession {
     private long watchedEpoch = -1;
     private long heardNanos;
     private int misses;
+    private long slotAtLastMiss;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
     private int unansweredTakeovers;
 
@@ -89,7 +92,10 @@ final class Succession {
         }
         Head end = timeline.freshAndWhole();
         Duration patience = SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS));
-        boolean silent = misses >= MISSES && scheduler.since(heardNanos).compareTo(patience) >= 0;
+        Duration silence = scheduler.since(heardNanos);
+        boolean busy = end.slot() > slotAtLastMiss && silence.compareTo(SILENCE_WHILE_WRITING) < 0;
+        slotAtLastMiss = end.slot();
+        boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
         if ((vacant || silent)
                 && end.state().leader().equals(leader)
                 && !end.state().header().dropped()) {

@@ -1,0 +1,36 @@
+package io.tidemark.simulation.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.timeline.state.Leader;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SuccessionTest {
+    @Test
+    void aSequencerThatMissesPingsButStillWritesIsReplacedLater() {
+        Story.tell(Story.TAGGED, story -> {
+            story.write(Story.row(0, "a"));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            Machine busy = story.cluster.sequencer();
+            Machine other =
+                    story.cluster.servers().get(1 - story.cluster.servers().indexOf(busy));
+            Leader before = story.state().leader();
+            story.client.through(busy);
+            story.cluster.faults().cut(other.name(), busy.name(), Duration.ofMinutes(1));
+
+            writeFor(story, Duration.ofSeconds(5));
+            assertThat(story.state().leader()).isEqualTo(before);
+            writeFor(story, Duration.ofSeconds(7));
+            assertThat(story.state().leader()).isNotEqualTo(before);
+        });
+    }
+
+    private static void writeFor(Story story, Duration time) {
+        long startNanos = story.client.process().nanoTime();
+        while (story.client.process().since(startNanos).compareTo(time) < 0) {
+            story.write(Story.row(1, "a"));
+        }
+    }
+}
