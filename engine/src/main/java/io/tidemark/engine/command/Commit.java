@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.job.TableJobs;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.pace.Write;
 import io.tidemark.format.parquet.ParquetSource;
@@ -109,11 +110,7 @@ public record Commit(
                 .mapToLong(ParquetSource::size)
                 .sum();
         TableState state = term.state();
-        return new Write(
-                state.id(),
-                time,
-                bytes,
-                (double) state.tail().keyCount() / term.settings().settleKeys());
+        return new Write(state.id(), time, bytes, TableJobs.roundsIn(state.tail(), term.settings()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.engine.Settings;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Tail;
@@ -33,9 +34,7 @@ public final class TableJobs {
     public void start() {
         String table = " table " + term.state().name();
         term.lifetime().repeat("Settling and compacting" + table, TICK, () -> {
-            Tail tail = term.state().tail();
-            boolean tailIsLong = tail.keyCount() >= term.settings().settleKeys()
-                    || tail.commits().size() >= LONG_TAIL_COMMITS;
+            boolean tailIsLong = roundsIn(term.state().tail(), term.settings()) >= 1;
             if (compactRounds.due(upkeepInterval()) || (tailIsLong && unsettled())) {
                 compact(Effort.BACKGROUND);
             }
@@ -50,6 +49,13 @@ public final class TableJobs {
             }
         });
         term.lifetime().repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
+    }
+
+    /** How many full rounds of settling the tail holds, by its keys or by its commits. */
+    public static double roundsIn(Tail tail, Settings settings) {
+        return Math.max(
+                (double) tail.keyCount() / settings.settleKeys(),
+                (double) tail.commits().size() / LONG_TAIL_COMMITS);
     }
 
     /** Settles first, because compaction takes only settled files. */
