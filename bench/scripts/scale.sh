@@ -23,7 +23,7 @@ case $experiment in
     ;;
   long-build)
     "$tidemark" bench job --dir "$dir" --seed 6012 --servers 3 --workers 2 --rows 50000000 --rate 40 \
-      --rows-per-commit 100 --retain-seconds 30 --hold-seconds 60 --idle-seconds 60 --build-seconds 540 --kill all \
+      --rows-per-commit 100 --retain-seconds 30 --hold-seconds 60 --idle-seconds 60 --build-seconds 600 --kill all \
       --keys-per-second 50 --server-heap-mib 2000 --worker-heap-mib 3000 "$@"
     ;;
   rolling)
