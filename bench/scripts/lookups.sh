@@ -62,8 +62,8 @@ case $experiment in
     done
     ;;
   tail)
-    TIDEMARK_JAVA_OPTS=-Xmx8g "$tidemark" bench tail --alternatives
-    TIDEMARK_JAVA_OPTS=-Xmx12g "$tidemark" bench tail --commits 20000
+    TIDEMARK_JAVA_OPTS=-Xmx8g "$tidemark" bench tail "$@"
+    TIDEMARK_JAVA_OPTS=-Xmx12g "$tidemark" bench tail --commits 8000
     ;;
   hot-key)
     "$tidemark" bench hot-key --dir "$dir" --server-heap-mib 2048 --worker-heap-mib 2048 \
