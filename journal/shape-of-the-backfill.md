@@ -46,7 +46,7 @@ since the shuffle is a third of a hash build's bytes; these runs don't cover tha
 ## Reading the pieces back
 
 The goal is to read at most 1.5 times the indexed column's bytes. The table's files are read 1.0 times, but the postcode column takes only 4.9 bytes a row, and
-its pieces take 3.2 to 4.7, the more the smaller they are. Counting those, a build of 786,000 wide rows read 1.86 times the column.
+its pieces take 3.2 to over 5, the more the smaller they are. Counting those, a build of 786,000 wide rows read 1.86 times the column.
 
 My first plan was denser pieces, which would have to take under 2.45 bytes a row. Arithmetic ruled that out before I built it. The postcodes have an entropy of
 18.06 bits. Coding each key's ordinals apart from the others', as any piece that is cut by key must, adds 1.44. That is 2.44 bytes with a perfect coder, endless
@@ -60,7 +60,7 @@ pieces and no keys stored at all. So the only way is for some rows not to be rea
 | **A worker keeps its last pieces** | 1.0 on one worker, until they outgrow 384 MiB | It keeps the buffers that it sent, so nothing is copied |
 
 Kept pieces are the part of a direct shuffle that costs nothing in recovery, since the store still has every byte. But a merge finds only its own worker's pieces, so
-with W workers it is spared one read in W. Two million wide rows read 1.00 times the column on one worker, 1.50 on two and 1.72 on four. On a real cluster the goal
+with W workers it is spared one read in W. Two million wide rows read 1.00 times the column on one worker, 1.50 on two and 1.72 on four, and eight million 1.81 on four. On a real cluster the goal
 is therefore missed for this column, and only a direct shuffle would meet it, by moving the same bytes on another path.
 
 ## One pass for several indexes
@@ -80,6 +80,7 @@ where those needed 6.5. Pieces shrink towards the end of the backfill so that no
 With pieces of up to 8.4 million rows, a worker's memory grew from 3.8 GiB at 100 million rows to 5.5 at a billion. There were two causes. A table of 100 million rows never
 filled eight pieces of that size, so the largest is now 6.3 million. And a sorter that met a slightly larger piece than its last discarded its arrays, which stayed resident
 as garbage: six builds of the same table took the worker from 3.8 to 4.8 GB. Sorters now come in two sizes for each doubling, and the same six builds level off at 4.2.
+That left a growth from 4.1 to 4.8 GiB. I suspect the merge's read buffers, whose ranges are twice as large at a billion rows, and the cache, but did not measure it.
 
 With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
 time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least

@@ -90,6 +90,8 @@ benchmark's in-memory store makes. Those inputs used to enter the read cache too
 When no key repeats, the encoder's work for each key shows. Its comparison with the key before took 14% of a build of prefixed ids, also in the merge, where every byte
 is in the cache. It had just copied that key, and I took the cost for reads that wait on those stores. Comparing with the key where the sorter has it, and copying up to
 48 bytes by words, took comparing and storing together from 15.4 to 12.5% of the samples: less than I had hoped. Each block also made a new zstd context, and now borrows one.
+On one thread, old and new side by side on a busy machine, sorting prefixed ids still takes about 210 ns a row, and merging them fell from 139 to 117. End to end the gain is
+lost in the noise, and this is still the slowest shape.
 
 ## What is left
 
