@@ -1,8 +1,8 @@
 # What broke as tables, commits and workers grew
 
-The plan was to go from one machine to many. No other machines could be had, so everything below was found on one, most of
-it while other work overloaded it. That hid small effects, but it made anything that grew with the square of something show
-early. Current figures are in [docs/performance/scale.md](../docs/performance/scale.md).
+Everything here was found on one machine, most of it while other work overloaded it. That hid small effects, but it made anything
+that grew with the square of something show early. [separate-machines.md](separate-machines.md) goes on from there. Current figures
+are in [docs/performance/scale.md](../docs/performance/scale.md).
 
 ## Settling read every commit once for every four files
 
@@ -38,8 +38,30 @@ of 3,200 tasks. A round now takes at most 20,000 commits.
 With 816,000 files the checkpoint is 92 MB. A restarted server answered `/health` after 4 s and then held requests for
 16 s while it loaded. It now gives 503 until its tables are loaded, so clients go elsewhere. The wait is capped at 30 s: the
 history check, with a checkpoint every 20 slots, showed starts of up to 36 s, probably because the log was trimmed as fast as
-the new server read it. Loading is no faster: the
-checkpoint is one stream, decoded by one thread of a cold JVM. Splitting it by file id is the next step.
+the new server read it.
+
+## One thread decoded the checkpoint
+
+Half the samples of a restart's profile were in decoding the checkpoint, and a fifth in replaying the log after it. No method stood
+out: it is Jackson building 2.5 million records on a cold JVM.
+
+| Option | Verdict |
+| --- | --- |
+| Each thread parses the whole stream, and skips what is not its share | Keeps the format, but every thread still decompresses and tokenizes all of it. Not built. |
+| Restart points inside the old stream | Smile refers back to earlier field names, so it cannot be entered in the middle. |
+| Slices of 20,000 entries, each a stream of its own | Taken, as version 2. A smaller table is still written as version 1, so the first release can read it. |
+
+On a table of a quarter of the size, on a busy machine, a restart went from 9.3-10.0 s to 4.2-5.0 s. The checkpoint shrank from 23.1 to
+20.6 MB, since a list needs no keys. Decoded files and snapshots also share one empty map now, where each had its own.
+
+## The board's work grew with the square of the workers
+
+Found by reading. Every poll and every report visited every worker's seat under the board's lock. Both now fill only their own seat, and
+a review four times a second visits the rest. The gain was not measured alone.
+
+## A throttled build waited for files that had expired
+
+It paid its rate limit for the rows that a piece had when the work was divided. It now pays for those that are left.
 
 ## A slow task's copy could be slow too
 
@@ -62,9 +84,6 @@ as sorted.
 
 ## Not fixed
 
-- Under ingest, a billion rows took 16.5 s on 12 worker cores and no less on 24. The build's yielding to commits is the suspect.
-  Running the same curve with `--quiet`, and watching `tidemark_build_share`, would tell.
-- A throttled build still waits out the time for files that have expired, and its progress stands still meanwhile.
 - After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
   a second, their p50 was 2.4 s in the five seconds that were timed.
 - One verification of 56 million rows with a similar tail had not ended after 55 s, on 2 GB heaps at a load average of 190, and
