@@ -2,7 +2,7 @@
 
 Small virtual machines built both indexes on 3 billion rows, first with no ingest and then under the 200 writers. With no ingest the first
 attempt took 32 s and 20 s on 104 cores. Everything below is about keeping that speed beside the writers. The final figures and the machines
-are in [docs/performance/scale.md](../docs/performance/scale.md). Each row of this table is one run.
+are in [docs/performance/scale.md](../docs/performance/scale.md). Each row of this table is one run. The last gives its first three builds of each index.
 
 | Set-up, under ingest | Cores | Key | Postcode | Write p99, idle to building |
 | --- | --- | --- | --- | --- |
@@ -61,9 +61,14 @@ With 104 cores and 32 stores, sorting moved 4.8 GB/s in all. With 128 cores and 
 and a store spent twice the CPU on each byte that it had before. So the machines probably share hosts or a network, and that is the limit. More
 slots than cores were not tried.
 
+## A bad baseline nearly passed for good scaling
+
+The first 8-core run took 480 s and 259 s, which made the efficiency at 128 cores about 90%. But its log and uploads shared one small machine, which
+settling saturated, so the build was held back for much of the time. On the same stores as the others, 8 cores took 252 s and 162 s, and the efficiency is about half.
+
 ## Verification ran on one server
 
-One server would have read 200 GB through its own tunnel. A verification is now made of surveys, of files or of key ranges, that any worker can
+One server of four cores took 17 minutes for the postcode index, and 39 workers 36 s. A verification is now made of surveys, of files or of key ranges, that any worker can
 take (f0ecd24). Workers do not know the dead rows, so they return all entries that share a hash and the server sifts them. A range with too many,
 as from a key with 100,000 dead versions, falls back to the server. The search for duplicate keys after a build uses the same surveys.
 
