@@ -43,6 +43,18 @@ the heap. A probe reads one page of each such segment. [The figures](../docs/per
 Only this was built. Mapping the files would be faster, but a changed byte would then bring a dead row back, and a disk error would
 crash the JVM. A filter in the heap for each segment would spare most reads, but at 2 bytes a key it only puts the same end off fourfold.
 
+## Readers that settling has overtaken
+
+A server lets go of settled commits after 2 s. A reader with an older state used to load a tail of its own, which we took to be rare
+and cheap. Under failovers at tenfold ingest it was neither. A restarted server's first load took 50 s, a round of settling ended
+meanwhile, and every lookup that had waited then loaded 40 million keys for itself. Servers had over 20,000 threads and never recovered.
+
+| Option | Verdict |
+| --- | --- |
+| Cap the threads | Hides it: the loads would queue, and still be made |
+| Share one older tail among such readers | They differ in their last commit, and a second tail doubles the memory |
+| Take a newer state, which describes the same instant | Taken. It also removed the second way to load. |
+
 ## Hot keys
 
 We expected the tail to be enough: if it has a key's last write, that is the only candidate. But after each round of
