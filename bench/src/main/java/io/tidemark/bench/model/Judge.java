@@ -18,12 +18,17 @@ import java.util.stream.Collectors;
 public final class Judge {
     private static final int FAULTS_SHOWN = 10;
 
-    /** @param liveRows in the table after the last commit */
-    public record Verdict(long answers, long rows, long liveRows, long faults, List<String> firstFaults) {}
+    /**
+     * @param liveRows in the table after the last commit
+     * @param failedLookups those of the faults that were an error, and so no wrong answer
+     */
+    public record Verdict(
+            long answers, long rows, long liveRows, long faults, long failedLookups, List<String> firstFaults) {}
 
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     private final List<String> firstFaults = new ArrayList<>();
     private long faults;
+    private long failedLookups;
 
     public void submit(Answer answer) {
         answers.add(answer);
@@ -31,8 +36,16 @@ public final class Judge {
 
     /** Records something that is wrong whatever the table holds. */
     public synchronized void fault(String description) {
-        if (faults++ < FAULTS_SHOWN) {
+        if (faults++ - failedLookups < FAULTS_SHOWN) {
             firstFaults.add(description);
+        }
+    }
+
+    /** These are counted and shown apart, so that they cannot hide a wrong answer. */
+    public synchronized void lookupFailed(Throwable failure) {
+        faults++;
+        if (failedLookups++ < FAULTS_SHOWN) {
+            firstFaults.add("A lookup failed: " + failure);
         }
     }
 
@@ -61,7 +74,7 @@ public final class Judge {
         long rows =
                 answers.stream().mapToLong(answer -> answer.serials().length).sum();
         synchronized (this) {
-            return new Verdict(answers.size(), rows, model.liveRows(), faults, List.copyOf(firstFaults));
+            return new Verdict(answers.size(), rows, model.liveRows(), faults, failedLookups, List.copyOf(firstFaults));
         }
     }
 }

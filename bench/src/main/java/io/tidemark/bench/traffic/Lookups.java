@@ -82,7 +82,7 @@ public final class Lookups {
                 scheduler,
                 number -> Duration.ofNanos((long) (number * 1e9 / perSecond)),
                 (number, due) -> ask(questions.get(), instants.nextInstant(), due),
-                failure -> judge.fault("A lookup failed: " + failure))::stop;
+                judge::lookupFailed)::stop;
     }
 
     /** Returns the number of files that were read without the index. */
