@@ -100,6 +100,17 @@ class JudgeTest {
     }
 
     @Test
+    void failedLookupsDoNotHideAWrongAnswer() {
+        Judge judge = new Judge();
+        IntStream.range(0, 50).forEach(i -> judge.lookupFailed(new IllegalStateException("cut short")));
+        judge.fault("wrong");
+
+        Judge.Verdict verdict = judge.judge(workload(TableShape.Key.SHIPMENT), new Ledger(1), List.of());
+        assertThat(verdict.faults() - verdict.failedLookups()).isOne();
+        assertThat(verdict.firstFaults()).contains("wrong");
+    }
+
+    @Test
     void postcodesAreDistinctSkewedAndOnePercentNull() {
         assertThat(IntStream.range(0, Postcodes.COUNT)
                         .mapToObj(Postcodes::text)
