@@ -135,7 +135,7 @@ final class Mutations {
                     "hash-lookup",
                     "A hash hit is confirmed before its row is returned",
                     "Return every candidate",
-                    new Edit("RowFetcher", "if (hashed == null ||", "if (true ||")),
+                    new Edit("RowFetcher", "&& (hashed == null ||", "&& (true ||")),
             new Mutation(
                     "hash-delete",
                     "A hash hit is confirmed before its row is deleted",

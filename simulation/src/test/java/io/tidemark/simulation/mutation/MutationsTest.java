@@ -19,6 +19,13 @@ class MutationsTest {
         assertThatThrownBy(() -> edit.applyTo("a && b; a && b")).hasMessageContaining("2 times");
     }
 
+    @Test
+    void everyMutationStillFitsTheProduct(@TempDir Path patches) throws IOException {
+        for (Mutation mutation : Mutations.ALL) {
+            PatchedBuild.compile(Path.of(".."), mutation.edits(), patches.resolve(mutation.name()));
+        }
+    }
+
     /** {@code bin/simulate mutations} tries them all. One is enough to show that the simulation can still fail. */
     @Test
     void aMutatedProductFailsWithASeedToReplay(@TempDir Path patch) throws IOException {
