@@ -51,7 +51,7 @@ out: it is Jackson building 2.5 million records on a cold JVM.
 | Restart points inside the old stream | Smile refers back to earlier field names, so it cannot be entered in the middle. |
 | Slices of 20,000 entries, each a stream of its own | Taken, as version 2. A smaller table is still written as version 1, so the first release can read it. |
 
-On a table of a quarter of the size, on a busy machine, a restart went from 9.3-10.0 s to 4.2-5.0 s. The checkpoint shrank from 23.1 to
+On a table of a quarter of the size, on a busy machine, a restart went from 9.3-10.0 s to 4.2-5.0 s. At full size it took 5.0 s on quieter cores, against 22 s before on busy ones. The checkpoint shrank from 23.1 to
 20.6 MB, since a list needs no keys. Decoded files and snapshots also share one empty map now, where each had its own.
 
 ## The board's work grew with the square of the workers
@@ -84,6 +84,8 @@ as sorted.
 
 ## Not fixed
 
+- After every node was killed at 267 commits a second, the longest commit took 31 s, and over 1% of the build's other writes took more than 11 s. Nothing
+  limits how many waiting writers fall on a cold server at once. This was not profiled.
 - After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
   a second, their p50 was 2.4 s in the five seconds that were timed.
 - One verification of 56 million rows with a similar tail had not ended after 55 s, on 2 GB heaps at a load average of 190, and
