@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/scale.md. It needs 32 cores, and 90 GB of memory for "curve".
-# Usage: scale.sh metadata|burst|long-build|rolling|crowd|generate|curve CORES [more flags of the benchmark]
+# Runs one experiment of docs/performance/scale.md. It needs 32 cores.
+# Usage: scale.sh metadata|burst|long-build|rolling|crowd [more flags of the benchmark]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/dev/shm/tidemark-scale}
@@ -8,7 +8,6 @@ experiment=$1
 shift
 mkdir -p "$dir"
 export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xmx4g -XX:+UseZGC}
-billion=(--seed 6003 --rows 1000000000 --data "$dir/data")
 
 case $experiment in
   metadata)
@@ -35,16 +34,6 @@ case $experiment in
       --crowd 1000 --servers 2 --server-cpus 0-3/4-7 --server-heap-mib 4000 --workers 0 --cores 32 --rows 50000000 \
       --rows-per-file 32768 --idle-seconds 12 --lookup-seconds 3 --keys-per-second 50 \
       --node-arg=--set=task_rows=524288 --node-arg=--set=file_rows=131072 "$@"
-    ;;
-  generate)
-    TIDEMARK_JAVA_OPTS='-Xmx8g -XX:+UseParallelGC' "$tidemark" bench generate "${billion[@]}" "$@"
-    ;;
-  curve)
-    # Workers of three cores each. The server and the writers have four cores each.
-    cores=$1
-    shift
-    taskset -c 28-31 "$tidemark" bench build --dir "$dir" "${billion[@]}" --server-cpus 24-27 --server-heap-mib 4000 \
-      --cpus "0-$((cores - 1))" --workers "$((cores / 3))" --cores "$cores" --worker-heap-mib 3500 "$@"
     ;;
   *)
     echo "Unknown experiment '$experiment'" >&2
