@@ -6,11 +6,15 @@ current results are in [docs/promises.md](../docs/promises.md#results).
 
 ## Findings
 
-It has found no lost or doubled commit and no wrong row. It first ran after the simulation's
+It has found no lost or doubled commit, and no row that was wrong for the instant that a reply named. It first ran after the simulation's
 [bugs](bugs-found-by-simulation.md) had been fixed, so that is not evidence that it would have found those.
 
 | Finding | How it showed | Outcome |
 | --- | --- | --- |
+| `at_time` read the wrong instant when servers' clocks differed | With `clock-jump`, the timeline's times ran backwards after a takeover. One past time meant instant 717 and later 1299, and the second page of such a lookup got `invalid`. A clock 3 s off was enough. | The first fix took the running maximum when reading. The same seed then showed that a server restarted from a checkpoint had lost that maximum, so servers disagreed. `d8c58ce` stamps it into the event. |
+| A repeated `add column` was `refused` though the column was added | The first request timed out on a silent store. Its repeat raced it, and got `The table's columns changed meanwhile`. Seen in each of the first two runs that added columns. | Not seen since the engine's change to late copies of commands. 90 racing repeats all got 200. |
+| A dropped index could come back | Found by reading. A client that creates an index and drops it at once then made it happen, with a request that had timed out. | `60e816e` voids late copies that carry `Tidemark-Seen`. Without the header it is still possible, and the check counts it as `late_creations`. |
+| A stopping server answered `internal` | One lookup, 2.1 s after SIGTERM: `Cannot take the request: EofException`. | TBD |
 | `clean` was answered `not_found` | Once in each of the two runs on separate machines: 404, `The index planned at instant 14606 has been dropped`. The table was there. Probably the round was working on an index that was dropped meanwhile. | `c665d3a` lets the round go on when a run or its index has gone. `ServerTest` drops an index under a cleanup. |
 | A drop that worked was answered `not_found` | One `DELETE` of a table, sent once through a follower 0.3 s before the sequencer froze, dropped it and got 404. The follower's repeat of the forwarded command found no table. It was seen once in about 700 faults, and 120 aimed requests did not repeat it. | `0687f2e` answers such a repeat with success. No run is known to have hit that window since. The judge now also checks the first reply to an index's creation and drop. |
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
@@ -23,9 +27,13 @@ dropped and the name given to a new index, which the condition or the page token
 judge already left such overtaken calls out of its other rules, and `05369d0` made it do so here, with a test that `invalid`
 is still a violation otherwise.
 
+## Failover at peak load
+
+TBD
+
 ## Does it have teeth?
 
-- The self-test doctors a sound record in over 40 ways, and each must break the right promise. A record that leaves a promise
+- The self-test doctors a sound record in over 50 ways, and each must break the right promise. A record that leaves a promise
   untested fails too.
 - With the nodes run under `eatmydata`, which makes fsync do nothing, `--separate --store folder --fault power-cut-all` failed:
   tables were gone after the cut. Give such a wrapper as `--program`.
@@ -40,4 +48,6 @@ is still a violation otherwise.
 | Registered files | Have the cluster write them; a Parquet library; a writer of our own | 70 lines of our own. The check needs no install, and its input owes nothing to the system under test. |
 | A store that is away | Stop MinIO; or a proxy for each node | Proxies. They can hold one node's put and deliver it after the node has died, which stopping the store cannot. |
 | Power cuts on one machine | SIGKILL; or shut down an ext4 image without flushing | The image. SIGKILL keeps the page cache, so it tests no fsync. |
+| Judging `at_time` | Against the checker's clock; or against the times on the servers' own timeline | The timeline, which is itself checked against real time. That is exact, and stays so when clocks are wrong. |
+| Harming the sequencer on another machine | A command that the checker runs, such as ssh; or a wrapper that harms its own server on a wall-clock schedule | The wrapper. It needs no access between machines, and a fault's start is known without a round trip. |
 | How many faults at once | Two or three | Two. With three, on a busy machine, 73% of all calls got no reply or 503, and a cluster that is down gives no answers to judge. |
