@@ -68,7 +68,7 @@ class Cluster:
                 self._environment |= self.client_environment
                 self.lake = f"s3://{BUCKET}/lake"
             elif self.network:
-                self.store_disk = Disk(self._folder / "store")
+                self.store_disk = self._disk(self._folder / "store")
             self.servers = [await self._start_node("server", number) for number in range(servers)]
             self.workers = [await self._start_node("worker", number) for number in range(workers)]
             for node in self.nodes:
@@ -91,7 +91,7 @@ class Cluster:
         url, disk, log = f"http://{host}:{port}", self._folder / name, self._folder / f"{name}.log"
         node = Node(name, host, url, url, disk / "node", log, [], dict(self._environment))
         if self.network:
-            node.disk = Disk(disk)
+            node.disk = self._disk(disk)
             # "ip netns exec" would copy the mounts, and the copies would keep other nodes' disks busy.
             node.command += ["nsenter", f"--net=/run/netns/{host}"]
         elif role == "server":
@@ -109,6 +109,11 @@ class Cluster:
         node.start()
         self._cleanup.callback(node.kill)
         return node
+
+    def _disk(self, mount: Path) -> Disk:
+        disk = Disk(mount)
+        self._cleanup.callback(disk.detach)
+        return disk
 
     async def _link(self, address: str, target_port: int) -> tuple[Link, str]:
         link, port = Link(target_port), next(self._ports)

@@ -32,10 +32,13 @@ class Disk:
             fcntl.ioctl(handle, _SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
         finally:
             os.close(handle)
-        subprocess.run(["umount", self._mount], check=True)
+        self.detach()
         self._attach()
         if canary.exists() and canary.read_text() == "unsynced":
             raise OSError(f"Cannot cut the power of {self._mount}: unsynced data survived.")
+
+    def detach(self) -> None:
+        subprocess.run(["umount", self._mount], check=True)
 
     def _attach(self) -> None:
         subprocess.run(["mount", "-o", "loop,commit=600,noinit_itable", self._image, self._mount], check=True)
