@@ -12,9 +12,9 @@ It has found no lost or doubled commit, and no row that was wrong for the instan
 | Finding | How it showed | Outcome |
 | --- | --- | --- |
 | `at_time` read the wrong instant when servers' clocks differed | With `clock-jump`, the timeline's times ran backwards after a takeover. One past time meant instant 717 and later 1299, and the second page of such a lookup got `invalid`. A clock 3 s off was enough. | The first fix took the running maximum when reading. The same seed then showed that a server restarted from a checkpoint had lost that maximum, so servers disagreed. `d8c58ce` stamps it into the event. |
-| A repeated `add column` was `refused` though the column was added | The first request timed out on a silent store. Its repeat raced it, and got `The table's columns changed meanwhile`. Seen in each of the first two runs that added columns. | Not seen since the engine's change to late copies of commands. 90 racing repeats all got 200. |
+| A repeated `add column` was `refused` though the column was added | The first request timed out on a silent store. Its repeat raced it, and got `The table's columns changed meanwhile`. Seen in each of the first two runs that added columns. | Not seen in any run since `60e816e`. 90 racing repeats all got 200. |
 | A dropped index could come back | Found by reading. A client that creates an index and drops it at once then made it happen, with a request that had timed out. | `60e816e` voids late copies that carry `Tidemark-Seen`. Without the header it is still possible, and the check counts it as `late_creations`. |
-| A stopping server answered `internal` | One lookup, 2.1 s after SIGTERM: `Cannot take the request: EofException`. | TBD |
+| A stopping server answered `internal` | One lookup, 2.1 s after SIGTERM: `Cannot take the request: EofException`. | `11f19b3` answers 503. |
 | `clean` was answered `not_found` | Once in each of the two runs on separate machines: 404, `The index planned at instant 14606 has been dropped`. The table was there. Probably the round was working on an index that was dropped meanwhile. | `c665d3a` lets the round go on when a run or its index has gone. `ServerTest` drops an index under a cleanup. |
 | A drop that worked was answered `not_found` | One `DELETE` of a table, sent once through a follower 0.3 s before the sequencer froze, dropped it and got 404. The follower's repeat of the forwarded command found no table. It was seen once in about 700 faults, and 120 aimed requests did not repeat it. | `0687f2e` answers such a repeat with success. No run is known to have hit that window since. The judge now also checks the first reply to an index's creation and drop. |
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
@@ -29,7 +29,20 @@ is still a violation otherwise.
 
 ## Failover at peak load
 
-TBD
+At 17 small commits a second, takeovers had looked fine. At the tenfold ingest on separate machines they brought the cluster down.
+The first three runs had three servers of 4 cores, and were stopped once they had failed.
+
+| Run | What happened | Outcome |
+| --- | --- | --- |
+| `7cb6c73`, heaps that grow | Lookups took 50 s before any fault. Servers and client had a load of 200 to 370, the servers half of it in the kernel. These virtual machines touch fresh memory at about 300 MB/s. | Heaps are touched at start in the later runs. The load was then carried until the faults began. |
+| `7cb6c73` | A restarted server said that it was ready, but answered no lookup for 50 s. After five faults nothing was answered, and the cluster was still down six minutes after the last. Each server had over 20,000 threads, on one of them 3,000 loading the tail. | When settling overtook a slow cold load, every waiting lookup loaded the whole tail by itself. `0e585b8` makes such a reader take a fresh state, bounds the load's reads, and answers 503 meanwhile. |
+| `21e85b0` | About 6,000 threads. With one server cold and one frozen, the third had all the load. Busy sequencers missed pings, so the table changed hands every 5 to 10 s with no fault, and commits stalled for over 5 s. | `aa85c5a` waits 8 s for a sequencer whose log still grows. This size was not run again. |
+| `37745cd`, four servers of 8 cores | Commits resumed within 2.1 s each time. Settling fell behind, and lookups grew slow. | Open: see [the results](../docs/promises.md#failover-at-peak-load). Probably a round that takes longer than the 20 s between takeovers starts again each time. That was not isolated. |
+
+The check had a fault of its own. On one large machine its loop of builds filled 70 GB in 450 s, because dropped indexes waited for
+the cleanup of each minute. It now cleans every 10 s. One weakness is left: the benchmark counts a streamed lookup that a kill cuts
+short as a fault, which is the documented behaviour, and lists only its first ten faults. So a run with kills can fail on
+that alone, and such errors can hide a wrong answer in the list.
 
 ## Does it have teeth?
 
