@@ -25,3 +25,9 @@ each stage follows 5,000 commits at the same pace, and ends on its mark.
 The count of runs is noisy, since it includes the small ones that wait for a merge. Playing both policies through 140,000 full commits
 gives a mean of 11.1 and then 15.4 runs for the first, and 10.4 and 12.1 for the second (`MergePolicyTest`). Each entry is rewritten 11.7 times in place of 7.8.
 Low tiers still wait for four runs: there a rewrite is frequent, and the runs are cached or left out.
+
+## Yielding starved settling
+
+Once upkeep yielded to ingest, a soak ended with 12 million keys, 80,000 commits, unsettled. The floor of upkeep's pace rose only when the tail had many
+*keys*, but a round's requests follow its *commits*: the same mistake as [the pause that fed itself](settling.md#the-pause-that-fed-itself). Both now use one measure.
+The cause is from reading, and the worker had only 2 cores; no soak has finished since the change.
