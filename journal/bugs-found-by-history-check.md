@@ -38,11 +38,12 @@ The first three runs had three servers of 4 cores, and were stopped once they ha
 | `7cb6c73` | A restarted server said that it was ready, but answered no lookup for 50 s. After five faults nothing was answered, and the cluster was still down six minutes after the last. Each server had over 20,000 threads, on one of them 3,000 loading the tail. | When settling overtook a slow cold load, every waiting lookup loaded the whole tail by itself. `0e585b8` makes such a reader take a fresh state, bounds the load's reads, and answers 503 meanwhile. |
 | `21e85b0` | About 6,000 threads. With one server cold and one frozen, the third had all the load. Busy sequencers missed pings, so the table changed hands every 5 to 10 s with no fault, and commits stalled for over 5 s. | `aa85c5a` waits 8 s for a sequencer whose log still grows. This size was not run again. |
 | `37745cd`, four servers of 8 cores | Commits resumed within 2.1 s each time. Settling fell behind, and lookups grew slow. | Open: see [the results](../docs/promises.md#failover-at-peak-load). Probably a round that takes longer than the 20 s between takeovers starts again each time. That was not isolated. |
+| `be73a98`, the same sizes on other machines | Slow from the start. The check's first scan timed out for a minute, so no fault was made. No server logged an error. | Open. The run was meant to show what the ten unlisted faults of the one before were. |
 
 The check had a fault of its own. On one large machine its loop of builds filled 70 GB in 450 s, because dropped indexes waited for
 the cleanup of each minute. It now cleans every 10 s. One weakness is left: the benchmark counts a streamed lookup that a kill cuts
-short as a fault, which is the documented behaviour, and lists only its first ten faults. So a run with kills can fail on
-that alone, and such errors can hide a wrong answer in the list.
+short as a fault, which is the documented behaviour, so a run with kills can fail on that alone. It also listed only
+its first ten faults, so that such errors could hide a wrong answer. `6cf83c1` lists wrong answers apart.
 
 ## Does it have teeth?
 

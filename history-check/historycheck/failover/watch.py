@@ -22,7 +22,10 @@ class Watch:
         self._table = table["name"]
         self._key_index = next(index["name"] for index in table["indexes"] if index["columns"] == [KEY])
         self._numbers = itertools.count()
-        self._keys = itertools.cycle(row[0] for row in self._insist("scan", {"limit": 5000}).reply["rows"])
+        sample = self._insist("scan", {"limit": 5000})
+        if not sample.ok:
+            raise SystemExit(f"Cannot read keys to look up, before any fault: {sample.reply}. Use larger machines.")
+        self._keys = itertools.cycle(row[0] for row in sample.reply["rows"])
         self._done = threading.Event()
 
     def run(self, turn_count: int) -> list[Fault]:
