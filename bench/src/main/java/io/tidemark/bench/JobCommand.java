@@ -19,6 +19,9 @@ final class JobCommand extends ScenarioCommand {
     @Mixin
     LookupOptions lookups;
 
+    @Option(names = "--warm-seconds", description = "Untimed ingest first. Default: ${DEFAULT-VALUE}.")
+    int warmSeconds = 15;
+
     @Option(names = "--idle-seconds", description = "How long commits are timed first. Default: ${DEFAULT-VALUE}.")
     int idleSeconds = 60;
 
@@ -35,14 +38,17 @@ final class JobCommand extends ScenarioCommand {
     @Option(names = "--no-verify", description = "Skip the comparison of both indexes with a full scan.")
     boolean skipVerify;
 
+    @Option(names = "--list-commits", description = "Add the start and length of every commit to the report.")
+    boolean listCommits;
+
     @Override
     Function<Trial, Report> scenario() {
-        return new MainJob(
+        return new MainJob(Duration.ofSeconds(warmSeconds),
                 Duration.ofSeconds(idleSeconds),
                 Duration.ofSeconds(buildSeconds),
                 kills,
                 lookups.load(),
                 Duration.ofSeconds(lookups.seconds),
-                !skipVerify)::run;
+                !skipVerify, listCommits)::run;
     }
 }

@@ -24,7 +24,7 @@ class BenchCommandTest {
     void mainJobEndsExactAfterTheSequencerAndAllWorkersAreKilled() throws IOException {
         // The imported files must count as large: a build skips those that compaction has replaced.
         JsonNode report = run(
-                "job --node-arg=--set=file_rows=20000 --servers 2 --workers 2 --kill sequencer,workers --idle-seconds 2 --build-seconds 30"
+                "job --node-arg=--set=file_rows=20000 --servers 2 --workers 2 --kill sequencer,workers --warm-seconds 1 --idle-seconds 2 --build-seconds 30"
                         + " --lookup-seconds 3 --keys-per-second 30 --postcodes-per-second 5 --dir " + dir + SMALL);
 
         assertThat(report.at("/outages")).hasSize(2);

@@ -51,19 +51,11 @@ public record BuildScenario(
             double p99RisePercent,
             double p99RiseWhenReadyPercent) {}
 
-    /** Windows are pairs of seconds. Writes and calls are a start in seconds and a length in milliseconds. */
-    record Trace(
-            List<double[]> idle,
-            List<double[]> building,
-            List<double[]> ready,
-            List<double[]> writes,
-            List<double[]> calls) {}
-
     record Figures(
             List<IndexBuild.Result> builds,
             Commits commitMs,
             List<Median> medians,
-            @Nullable Trace trace) {}
+            @Nullable CommitTrace trace) {}
 
     public Report run(Trial trial) {
         long origin = System.nanoTime();
@@ -110,22 +102,8 @@ public record BuildScenario(
                 new Commits(before, during, after, during.p99RisePercentOver(before), after.p99RisePercentOver(before));
         List<Median> medians =
                 rounds.stream().map(kinds -> median(kinds, builds)).toList();
-        Trace trace = listCommits
-                ? new Trace(
-                        seconds(idle, origin),
-                        seconds(windows(builds), origin),
-                        seconds(ready, origin),
-                        trial.ingest().writes().since(origin),
-                        trial.ingest().commitCalls().since(origin))
-                : null;
+        CommitTrace trace = listCommits ? CommitTrace.of(trial.ingest(), origin, idle, windows(builds), ready) : null;
         return new Report(trial.summary(trial.verdict()), new Figures(builds, commits, medians, trace));
-    }
-
-    private static List<double[]> seconds(List<Window> windows, long originNanos) {
-        return windows.stream()
-                .map(window ->
-                        new double[] {(window.fromNanos() - originNanos) / 1e9, (window.toNanos() - originNanos) / 1e9})
-                .toList();
     }
 
     private static void drop(Trial trial, List<IndexKind> kinds) {

@@ -10,16 +10,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole job: both indexes are built on a live table while nodes are killed, and are then used and verified.
  *
+ * @param warmUp how long ingest runs untimed
  * @param idle how long commits are timed before the build
  * @param buildTime the build is throttled to take about this long; zero for full speed
  * @param verify compare both indexes with a full scan, and its row count with the model's
+ * @param listCommits whether the report lists every commit
  */
 public record MainJob(
-        Duration idle, Duration buildTime, List<Kill> kills, LookupLoad load, Duration lookupTime, boolean verify) {
+        Duration warmUp, Duration idle, Duration buildTime, List<Kill> kills, LookupLoad load, Duration lookupTime, boolean verify, boolean listCommits) {
     private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
     private static final double CROWD_KILL_SHARE = 0.2;
     private static final Duration OUTAGE = Duration.ofSeconds(2);
@@ -56,17 +59,18 @@ public record MainJob(
             List<Outage> outages,
             List<LookupLoad.Result> lookups,
             List<JsonNode> verified,
-            Commits commitMs) {}
+            Commits commitMs, @Nullable CommitTrace trace) {}
 
     public Report run(Trial trial) {
         Rig rig = trial.rig();
         AbortCheck.run(trial);
+        long origin = System.nanoTime();
         trial.startTraffic();
         rig.console()
                 .say(
                         "%d writers, compaction and cleanup are running",
                         trial.workload().traffic().writers());
-        trial.idle(idle.dividedBy(4));
+        trial.idle(warmUp);
         Window before = trial.idle(idle);
 
         int commitsBefore = trial.ledger().size();
@@ -100,8 +104,9 @@ public record MainJob(
         List<Outage> outages =
                 killings.stream().map(killing -> outage(trial, killing)).toList();
         Commits commits = commits(trial, before, build.window(), killings);
+        CommitTrace trace = listCommits ? CommitTrace.of(trial.ingest(), origin, List.of(before), List.of(build.window()), List.of()) : null;
         return new Report(
-                trial.summary(verdict), new Figures(build, commitsDuringBuild, outages, lookups, verified, commits));
+                trial.summary(verdict), new Figures(build, commitsDuringBuild, outages, lookups, verified, commits, trace));
     }
 
     private static Killing killAndRestart(Trial trial, IndexBuild build, Kill kill) {
