@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -27,8 +28,14 @@ public final class Judge {
 
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     private final List<String> firstFaults = new ArrayList<>();
+    private final Consumer<String> log;
     private long faults;
     private long failedLookups;
+
+    /** @param log hears of every fault when it is found, since the verdict lists only the first */
+    public Judge(Consumer<String> log) {
+        this.log = log;
+    }
 
     public void submit(Answer answer) {
         answers.add(answer);
@@ -36,6 +43,7 @@ public final class Judge {
 
     /** Records something that is wrong whatever the table holds. */
     public synchronized void fault(String description) {
+        log.accept(description);
         if (faults++ - failedLookups < FAULTS_SHOWN) {
             firstFaults.add(description);
         }
@@ -43,9 +51,11 @@ public final class Judge {
 
     /** These are counted and shown apart, so that they cannot hide a wrong answer. */
     public synchronized void lookupFailed(Throwable failure) {
+        String description = "A lookup failed: " + failure;
+        log.accept(description);
         faults++;
         if (failedLookups++ < FAULTS_SHOWN) {
-            firstFaults.add("A lookup failed: " + failure);
+            firstFaults.add(description);
         }
     }
 

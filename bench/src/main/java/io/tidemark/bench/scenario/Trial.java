@@ -62,7 +62,7 @@ public final class Trial implements AutoCloseable {
     private final Ledger ledger;
     private final Ingest ingest;
     private final QuestionMix questions;
-    private final Judge judge = new Judge();
+    private final Judge judge;
     private final double importSeconds;
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private final AtomicInteger upkeepRounds = new AtomicInteger();
@@ -71,6 +71,7 @@ public final class Trial implements AutoCloseable {
         this.rig = rig;
         this.workload = workload;
         this.settings = settings;
+        this.judge = new Judge(fault -> rig.console().say("FAULT: %s", fault));
         this.dataset = new Dataset(rig.files(), rig.incoming(), rig.scheduler(), workload);
         rig.console()
                 .say(
@@ -230,9 +231,7 @@ public final class Trial implements AutoCloseable {
     /** @param finalRowCounts what full scans found after the last commit */
     Judge.Verdict verdict(List<Long> finalRowCounts) {
         rig.console().say("Checking every answer against the model");
-        Judge.Verdict verdict = judge.judge(workload, ledger, finalRowCounts);
-        verdict.firstFaults().forEach(fault -> rig.console().say("FAULT: %s", fault));
-        return verdict;
+        return judge.judge(workload, ledger, finalRowCounts);
     }
 
     Summary summary(Judge.Verdict verdict) {

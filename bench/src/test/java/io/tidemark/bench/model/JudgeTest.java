@@ -85,7 +85,7 @@ class JudgeTest {
         long update = workload.upserts(0).max().orElseThrow();
         long key = workload.keyOf(update);
         long added = workload.firstSerial(0);
-        Judge judge = new Judge();
+        Judge judge = new Judge(fault -> {});
         judge.submit(new Answer(new Question.Key(key), 4, new long[] {key}, false));
         judge.submit(new Answer(new Question.Key(added), 5, new long[] {added}, false));
         judge.submit(new Answer(new Question.Key(added), 4, new long[] {added}, false));
@@ -101,13 +101,15 @@ class JudgeTest {
 
     @Test
     void failedLookupsDoNotHideAWrongAnswer() {
-        Judge judge = new Judge();
+        List<String> logged = new ArrayList<>();
+        Judge judge = new Judge(logged::add);
         IntStream.range(0, 50).forEach(i -> judge.lookupFailed(new IllegalStateException("cut short")));
         judge.fault("wrong");
 
         Judge.Verdict verdict = judge.judge(workload(TableShape.Key.SHIPMENT), new Ledger(1), List.of());
         assertThat(verdict.faults() - verdict.failedLookups()).isOne();
         assertThat(verdict.firstFaults()).contains("wrong");
+        assertThat(logged).hasSize(51);
     }
 
     @Test
