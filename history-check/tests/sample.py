@@ -2,6 +2,7 @@
 
 import json
 from copy import deepcopy
+from typing import Any
 
 from historycheck.judge.history import judge
 from historycheck.judge.verdict import Verdict
@@ -23,7 +24,7 @@ def event(instant: int, second: int, request_id: str) -> Json:
     return {"instant": instant, "time": f"1970-01-01T00:00:{second:02}Z", "kind": "commit", "detail": request_id}
 
 
-EVENTS = [event(3, 5, "r1"), event(6, 12, "r2"), event(8, 20, "r5")]
+EVENTS = [event(3, 5, "r1"), event(6, 12, "r2"), event(8, 21, "r5")]
 
 
 class Sample:
@@ -56,6 +57,7 @@ class Sample:
         self.commit("refused", "r4", ["refused"], {"error": "refused"}, 409)
         self.add("ready", "status", {}, status("ready", 3), READY)
         self.add("old lookup", "lookup", {"equals": "E1", "at": 3}, rows(3, A1, B1), READY)
+        self.add("stamps", "lookup", {"equals": "E1", "at": 3, "columns": ["stamp"]}, rows(3, *stamps(A1, B1)), READY)
         self.add("lookup", "lookup", {"equals": "E1"}, rows(7), READY)
         self.commit("held", "r5", ["held"], {"instant": 8})
         self.add("prefix", "lookup", {"prefix": "E"}, rows(8, HELD), READY | {"quiet": True})
@@ -69,6 +71,7 @@ class Sample:
         self.add("failed lookup", "lookup", {"equals": "E1"}, {"error": "not_ready"}, ABORTED, 409)
         self.add("still failed", "status", {}, status("failed", 0, 10), ABORTED)
         self.add("drop j", "drop", {}, status("failed", 0, 10), ABORTED)
+        self.add("add column", "add_column", {"name": "weight"}, table(11, "i"))
         self.add("listing", "table", {}, table(11, "i"))
         self.add("timeline", "timeline", {}, events(*EVENTS))
         self.add("timeline again", "timeline", {}, events(*EVENTS[1:]))
@@ -107,8 +110,13 @@ def rows(instant: int, *returned: object) -> Json:
     return {"instant": instant, "rows": list(returned), "stats": {"files_scanned": 0}}
 
 
+def stamps(*written: list[Any]) -> list[list[Any]]:
+    return [[None, None, None, None, row[4]] for row in written]
+
+
 def table(instant: int, *indexes: str) -> Json:
-    return {"instant": instant, "oldest_instant": 1, "sequencer": "s", "indexes": [{"name": name} for name in indexes]}
+    shape = {"columns": [{"name": "weight"}], "indexes": [{"name": name} for name in indexes]}
+    return {"instant": instant, "oldest_instant": 1, "sequencer": "s"} | shape
 
 
 def events(*shown: Json) -> Json:

@@ -18,6 +18,7 @@ from sample import (
     event,
     events,
     rows,
+    stamps,
     status,
     table,
 )
@@ -46,7 +47,7 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a row is doubled": ("last scan", rows(13, A3, C1, HELD, HELD), 200, Promise.DURABLE),
     "a commit is half applied": ("last scan", rows(13, A3, B1, C1, HELD), 200, Promise.DURABLE),
     "the first write of a key in a commit wins": ("last scan", rows(13, A2, C1, HELD), 200, Promise.DURABLE),
-    "a refused commit appears": ("last scan", rows(13, A3, C1, HELD, READY, REFUSED), 200, Promise.DURABLE),
+    "a refused commit appears": ("last scan", rows(13, A3, C1, HELD, REFUSED), 200, Promise.DURABLE),
     "half of an unknown commit appears": ("last scan", rows(13, A3, C1, HELD, DOUBT1), 200, Promise.DURABLE),
     "an unknown commit appears and vanishes": ("scan", rows(12, A3, C1, HELD, DOUBT1, DOUBT2), 200, Promise.DURABLE),
     "a page repeats a row": ("page 2", rows(8, C1, HELD), 200, Promise.DURABLE),
@@ -63,6 +64,10 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a value is changed": ("prefix", rows(8, ["d", 0, "E2", 5, "d1"]), 200, Promise.EXACT),
     "a count includes the upper bound": ("count", {"instant": 8, "count": 2}, 200, Promise.EXACT),
     "verify finds a difference": ("verify", {"instant": 8, "exact": False}, 200, Promise.EXACT),
+    "a chosen column is of a dead row": ("stamps", rows(3, *stamps(A2, B1)), 200, Promise.EXACT),
+    "a column is returned unasked": ("stamps", rows(3, A1, B1), 200, Promise.EXACT),
+    "an instant changes its order": ("stamps", rows(3, *stamps(B1, A1)), 200, Promise.ONE_ORDER),
+    "an added column vanishes": ("listing", table(11, "i") | {"columns": []}, 200, Promise.COLUMNS_STAY),
     "an instant expires early": ("old lookup", {"error": "expired"}, 410, Promise.RETENTION),
     "an expired instant is read": ("expired", rows(3, A1, B1, C1), 200, Promise.RETENTION),
     "a scan stands in for the index": (
@@ -113,6 +118,16 @@ class JudgeTest(unittest.TestCase):
         sample = Sample()
         sample.doctor("last scan", rows(13, A3, C1, HELD, DOUBT1, DOUBT2))
         self.assert_passes(sample)
+
+    def test_only_a_first_import_keeps_its_duplicate_keys(self) -> None:
+        sample = Sample()
+        sample.calls["upload first"].request["rows"] = [A1, A2, B1, C1]
+        sample.calls["first"].request = {"request_id": "r1", "files": ["first"]}
+        sample.doctor("old lookup", rows(3, A1, A2, B1))
+        sample.doctor("stamps", rows(3, *stamps(A1, A2, B1)))
+        self.assert_passes(sample)
+        sample.calls["first"].request["upsert"] = True
+        self.assertIn(Promise.EXACT, sample.verdict().violations)
 
     def test_a_read_may_miss_a_commit_that_overlaps_it(self) -> None:
         sample = Sample()

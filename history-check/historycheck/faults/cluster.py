@@ -29,6 +29,7 @@ NODE_OPTIONS = [
     "--set=segment_rows=2500",
     "--set=small_run_rows=100",
     "--set=settle_rows_per_key=4",
+    "--set=tail_heap_keys=300",
     "--set=file_rows=500",
 ]
 _LOOPBACK = "127.0.0.1"

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import groupby
 from math import inf
 
 from ..load.tables import ALL_COLUMNS
@@ -11,6 +12,8 @@ from .builds import Build
 from .commits import Commit
 from .model import Model, matcher
 from .verdict import Promise, Verdict
+
+_STAMP = ALL_COLUMNS.index("stamp")
 
 
 @dataclass
@@ -24,6 +27,10 @@ class Answer:
     def instant(self) -> int:
         return int(self.pages[0].reply["instant"])
 
+    @property
+    def rows(self) -> list[Row]:
+        return [row for page in self.pages for row in page.reply.get("rows", [])]
+
 
 def judge_answers(
     definition: Json, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
@@ -33,6 +40,7 @@ def judge_answers(
         lookups = [call for call in build.calls if call.kind == "lookup"]
         answers += _answers(lookups, [ALL_COLUMNS.index(name) for name in build.columns])
     answers.sort(key=lambda answer: answer.instant)
+    _judge_order([answer for answer in answers if answer.pages[0].kind == "lookup"], verdict)
 
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]
     doubtful = _place_by_first_sighting([commit for commit in commits if commit.in_doubt], answers)
@@ -40,11 +48,12 @@ def judge_answers(
     model = Model(definition)
     for answer in answers:
         while pending and pending[-1][0] <= answer.instant:
-            for part in pending.pop()[1].parts:
-                model.apply(part)
+            commit = pending.pop()[1]
+            for part in commit.parts:
+                model.apply(part, supersedes=not commit.is_first_import)
         expected = model.select(answer.matches)
         first = answer.pages[0]
-        if first.request.get("count"):
+        if "count" in first.reply:
             # A count does not show whose rows it counted, so it may be the first to see a commit in doubt.
             unseen = [commit for at, commit in doubtful if answer.instant < at < inf and commit.first.start < first.end]
             leeway = sum(answer.matches(row) for commit in unseen for row in _written(commit))
@@ -65,13 +74,25 @@ def _answers(reads: list[Call], positions: list[int]) -> Iterator[Answer]:
 
 def _place_by_first_sighting(commits: list[Commit], answers: list[Answer]) -> list[tuple[float, Commit]]:
     """A commit in doubt may be absent. From the first instant that shows any of its rows, it must be there whole."""
-    wanted = {row for commit in commits for row in _written(commit)}
-    sightings: dict[Row, float] = {}
-    for answer in answers if wanted else []:
-        for page in answer.pages:
-            for row in wanted.intersection(page.reply.get("rows", [])):
-                sightings.setdefault(row, answer.instant)
-    return [(min((sightings.get(row, inf) for row in _written(commit)), default=inf), commit) for commit in commits]
+    sightings: dict[str, float] = {}
+    for answer in answers if commits else []:
+        for row in answer.rows:
+            sightings.setdefault(row[_STAMP], answer.instant)
+    return [
+        (min((sightings.get(row[_STAMP], inf) for row in _written(commit)), default=inf), commit) for commit in commits
+    ]
+
+
+def _judge_order(lookups: list[Answer], verdict: Verdict) -> None:
+    """Paging, and a client that resumes a broken answer, rest on one order of rows for each instant."""
+    for _, group in groupby(lookups, lambda answer: answer.instant):
+        longest, *others = sorted(group, key=lambda answer: len(answer.rows), reverse=True)
+        ranks = {row[_STAMP]: rank for rank, row in enumerate(longest.rows)}
+        for answer in others:
+            shared = [ranks[row[_STAMP]] for row in answer.rows if row[_STAMP] in ranks]
+            if len(shared) > 1:
+                evidence = answer.pages[0], "orders its rows otherwise than", longest.pages[0]
+                verdict.require(Promise.ONE_ORDER, shared == sorted(shared), *evidence)
 
 
 def _written(commit: Commit) -> list[Row]:
@@ -81,7 +102,9 @@ def _written(commit: Commit) -> list[Row]:
 def _compare(answer: Answer, expected: list[Row], verdict: Verdict) -> None:
     first = answer.pages[0]
     promise = Promise.DURABLE if first.kind == "scan" else Promise.EXACT
-    got, wanted = Counter(row for page in answer.pages for row in page.reply["rows"]), Counter(expected)
+    if chosen := first.request.get("columns"):
+        expected = [tuple(v if name in chosen else None for name, v in zip(ALL_COLUMNS, row)) for row in expected]
+    got, wanted = Counter(answer.rows), Counter(expected)
     extra = list(got - wanted)
     missing = [] if answer.pages[-1].reply.get("next") else list(wanted - got)
     evidence = f"at {answer.instant} lacks {len(missing)} rows {missing[:2]} and has {len(extra)} too many {extra[:2]}:"

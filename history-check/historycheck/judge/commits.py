@@ -25,6 +25,11 @@ class Commit:
         return min((call for call in self.attempts if call.ok), key=lambda call: call.end, default=None)
 
     @property
+    def is_first_import(self) -> bool:
+        """The clients register all later files with `upsert`."""
+        return "files" in self.first.request and not self.first.request.get("upsert")
+
+    @property
     def in_doubt(self) -> bool:
         """It may have been committed with nobody told."""
         settled = any(call.ok or call.error == "refused" for call in self.attempts)

@@ -1,4 +1,4 @@
-"""Judges whether a table was there exactly from its creation until its drop."""
+"""Judges whether a table was there exactly from its creation until its drop, and kept the columns that it gained."""
 
 from math import inf
 
@@ -21,3 +21,12 @@ def judge_existence(calls: list[Call], verdict: Verdict) -> None:
             # A creation whose outcome was unknown may land after the drop.
             may_be_there = call.start < dropped or creations[0].unknown
             verdict.require(Promise.FRESH, may_be_there, call, "found a table that was dropped")
+
+
+def judge_columns(calls: list[Call], verdict: Verdict) -> None:
+    dropping = min((call.start for call in calls if call.kind == "drop_table"), default=inf)
+    views = [call for call in calls if call.kind == "table" and call.ok and call.end < dropping]
+    for addition in (call for call in calls if call.kind == "add_column" and call.ok):
+        for view in (view for view in views if view.start > addition.end):
+            count = [column["name"] for column in view.reply["columns"]].count(addition.request["name"])
+            verdict.require(Promise.COLUMNS_STAY, count == 1, view, "has the column of", addition, count, "times")

@@ -8,7 +8,7 @@ from .builds import Build, gather_builds, judge_build
 from .commits import Commit, gather_commits, judge_commits
 from .drops import judge_drops
 from .errors import judge_errors
-from .existence import judge_existence
+from .existence import judge_columns, judge_existence
 from .figures import figures
 from .instants import judge_freshness, judge_retention
 from .order import HighWater
@@ -48,6 +48,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_commits(commits, seen, verdict)
         judge_timeline(timeline, commits, skew, verdict)
         judge_existence(calls, verdict)
+        judge_columns(calls, verdict)
         judge_freshness(calls, seen, timeline, verdict)
         judge_retention(definition["retain_seconds"] - skew, calls, commits, timeline, verdict)
         judge_answers(definition, calls, commits, builds, verdict)

@@ -1,6 +1,7 @@
 """What a table must hold, worked out from the brief's rules alone."""
 
 from collections.abc import Callable
+from itertools import chain
 from typing import Any
 
 from ..record import Json, Row
@@ -11,19 +12,19 @@ class Model:
 
     def __init__(self, definition: Json) -> None:
         self._key: list[str] = definition["key"]
-        self._rows: dict[object, Row] = {}
+        self._rows: dict[object, list[Row]] = {}
 
-    def apply(self, part: Json) -> None:
+    def apply(self, part: Json, supersedes: bool) -> None:
         positions = [part["columns"].index(name) for name in self._key]
         for row in part["rows"]:
             key = tuple(row[position] for position in positions) if positions else len(self._rows)
             if part["kind"] == "deletes":
                 self._rows.pop(key, None)
             else:
-                self._rows[key] = row
+                self._rows[key] = [row] if supersedes else [*self._rows.get(key, []), row]
 
     def select(self, matches: Callable[[Row], bool]) -> list[Row]:
-        return list(filter(matches, self._rows.values()))
+        return list(filter(matches, chain.from_iterable(self._rows.values())))
 
 
 def matcher(request: Json, positions: list[int]) -> Callable[[Row], bool]:

@@ -67,7 +67,7 @@ class Api:
             status, reply, end = NO_REPLY, {"failure": repr(failure)[:200]}, now()
         else:
             end = now()
-            status, reply = response.status, _decode(response, content, self._columns)
+            status, reply = response.status, _decode(request, response, content, self._columns)
         return self.recorder.add(Call(kind, table, server, start, end, request, status, reply, note))
 
     def _connection(self, server: str, timeout: float) -> http.client.HTTPConnection:
@@ -98,7 +98,7 @@ def _authorization() -> dict[str, str]:
     return {"Authorization": f"Bearer {token}"} if token else {}
 
 
-def _decode(response: http.client.HTTPResponse, content: bytes, columns: list[str]) -> Json:
+def _decode(request: Json, response: http.client.HTTPResponse, content: bytes, columns: list[str]) -> Json:
     try:
         if response.getheader("Content-Type", "").startswith(JSON_LINES):
             reply: Json = {"rows": [json.loads(line) for line in content.splitlines()]}
@@ -107,7 +107,10 @@ def _decode(response: http.client.HTTPResponse, content: bytes, columns: list[st
         if instant := response.getheader("Tidemark-Instant"):
             reply["header_instant"] = int(instant)
             reply.setdefault("instant", int(instant))
-        if isinstance(reply.get("rows"), list):
+        if request.get("addresses") and "rows" in reply:
+            # The model knows no addresses, so only their number is judged.
+            reply["count"] = len(reply.pop("rows"))
+        elif isinstance(reply.get("rows"), list):
             reply["rows"] = [[row.get(name) for name in columns] for row in reply["rows"]]
             reply.pop("columns", None)
         return reply

@@ -52,10 +52,18 @@ class Reader(Client):
         if draw < 0.1:
             self._pages(kind, request | {"limit": 1000 if kind == "scan" else self.random.choice([20, 300])}, note)
         elif draw < 0.2 and kind == "lookup":
-            self.call(kind, request | {"count": True}, note, self._server)
+            self.call(kind, request | {self.random.choice(["count", "addresses"]): True}, note, self._server)
+        elif draw < 0.3 and kind == "lookup":
+            self._read_twice(request, note)
         else:
             # JSON Lines has no closing bracket, so only the connection can show that such a reply broke off.
             self.call(kind, request, note | {"accept": JSON_LINES} if draw > 0.85 else note, self._server)
+
+    def _read_twice(self, request: Json, note: Json) -> None:
+        """The second asks any server for the same instant, and for neither the key nor the indexed column."""
+        if (first := self.call("lookup", request, note, self._server)).ok:
+            condition = {name: value for name, value in request.items() if name != "at_time"}
+            self.call("lookup", condition | {"at": first.reply["instant"], "columns": ["stamp"]}, note)
 
     def _pages(self, kind: str, request: Json, note: Json) -> None:
         """Later pages come from any server."""

@@ -29,8 +29,9 @@ class Writer(Client):
         self._committed: list[Batch] = []
 
     def preload(self) -> None:
-        """Gives the first builds many files to index. With a lake, these are the table's first import."""
-        rows = [(f"S{number}", *self._row(COLUMNS)[1:]) for number in range(self.table.ids)]
+        """Gives the first builds many files to index. With a lake, a first import, whose repeated keys stay."""
+        numbers = [*range(self.table.ids), *range(0, self.table.ids, 50)]
+        rows = [(f"S{number}", *self._row(COLUMNS)[1:]) for number in numbers]
         groups = [rows[start : start + 150] for start in range(0, len(rows), 150)]
         files = [self._file(group) for group in groups]
         if all(files):
