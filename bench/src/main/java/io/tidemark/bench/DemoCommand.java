@@ -44,13 +44,15 @@ public final class DemoCommand implements Callable<Integer> {
                         TableShape.Key.SHIPMENT,
                         TableShape.Ids.UUID),
                 new Traffic(200, 500 * cores, Duration.ofSeconds(30), false, 5, Duration.ofSeconds(15)));
-        MainJob job = new MainJob(Duration.ofSeconds(2),
+        MainJob job = new MainJob(
+                Duration.ofSeconds(2),
                 Duration.ofSeconds(8),
                 Duration.ofSeconds(12),
                 List.of(MainJob.Kill.WORKER),
                 new LookupLoad(10 * cores, 1, false),
                 Duration.ofSeconds(6),
-true, false);
+                true,
+                false);
         Console console = new Console(command.commandLine().getOut());
         try (Rig rig = new Rig(rigOptions, console);
                 Trial trial = new Trial(

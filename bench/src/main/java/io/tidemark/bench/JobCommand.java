@@ -43,12 +43,14 @@ final class JobCommand extends ScenarioCommand {
 
     @Override
     Function<Trial, Report> scenario() {
-        return new MainJob(Duration.ofSeconds(warmSeconds),
+        return new MainJob(
+                Duration.ofSeconds(warmSeconds),
                 Duration.ofSeconds(idleSeconds),
                 Duration.ofSeconds(buildSeconds),
                 kills,
                 lookups.load(),
                 Duration.ofSeconds(lookups.seconds),
-                !skipVerify, listCommits)::run;
+                !skipVerify,
+                listCommits)::run;
     }
 }

@@ -6,8 +6,13 @@ import java.util.List;
 
 /** Windows are pairs of seconds. Writes and calls are a start in seconds and a length in milliseconds. */
 record CommitTrace(
-        List<double[]> idle, List<double[]> building, List<double[]> ready, List<double[]> writes, List<double[]> calls) {
-    static CommitTrace of(Ingest ingest, long originNanos, List<Window> idle, List<Window> building, List<Window> ready) {
+        List<double[]> idle,
+        List<double[]> building,
+        List<double[]> ready,
+        List<double[]> writes,
+        List<double[]> calls) {
+    static CommitTrace of(
+            Ingest ingest, long originNanos, List<Window> idle, List<Window> building, List<Window> ready) {
         return new CommitTrace(
                 seconds(idle, originNanos),
                 seconds(building, originNanos),

@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param listCommits whether the report lists every commit
  */
 public record MainJob(
-        Duration warmUp, Duration idle, Duration buildTime, List<Kill> kills, LookupLoad load, Duration lookupTime, boolean verify, boolean listCommits) {
+        Duration warmUp,
+        Duration idle,
+        Duration buildTime,
+        List<Kill> kills,
+        LookupLoad load,
+        Duration lookupTime,
+        boolean verify,
+        boolean listCommits) {
     private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
     private static final double CROWD_KILL_SHARE = 0.2;
     private static final Duration OUTAGE = Duration.ofSeconds(2);
@@ -59,7 +66,8 @@ public record MainJob(
             List<Outage> outages,
             List<LookupLoad.Result> lookups,
             List<JsonNode> verified,
-            Commits commitMs, @Nullable CommitTrace trace) {}
+            Commits commitMs,
+            @Nullable CommitTrace trace) {}
 
     public Report run(Trial trial) {
         Rig rig = trial.rig();
@@ -104,9 +112,12 @@ public record MainJob(
         List<Outage> outages =
                 killings.stream().map(killing -> outage(trial, killing)).toList();
         Commits commits = commits(trial, before, build.window(), killings);
-        CommitTrace trace = listCommits ? CommitTrace.of(trial.ingest(), origin, List.of(before), List.of(build.window()), List.of()) : null;
+        CommitTrace trace = listCommits
+                ? CommitTrace.of(trial.ingest(), origin, List.of(before), List.of(build.window()), List.of())
+                : null;
         return new Report(
-                trial.summary(verdict), new Figures(build, commitsDuringBuild, outages, lookups, verified, commits, trace));
+                trial.summary(verdict),
+                new Figures(build, commitsDuringBuild, outages, lookups, verified, commits, trace));
     }
 
     private static Killing killAndRestart(Trial trial, IndexBuild build, Kill kill) {
