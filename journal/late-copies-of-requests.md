@@ -23,7 +23,28 @@ anything was altered since it was sent, its own repeat included. If nothing was,
 The sequencer keeps one number, which starts at its fence, so nothing new is stored. Commits don't pass this gate.
 
 One at a time also mended a fault that the history check found: a repeated request to add a column raced its own first
-copy, and was refused. Creating a table, and Iceberg's drop by name, have nothing to carry the instant in and stay unguarded.
+copy, and was refused.
+
+## Clients that send no instant
+
+At first only a header carried the instant from a client, and the history check saw five indexes come back without it. Creating a
+table and Iceberg's requests had no guard at all. Reading the code showed two holes. A server took a new instant for each of its own
+attempts, so one that stalled made an old request new again. And a request that lay in a frozen server's socket was read as new.
+
+| Option | Why not |
+| --- | --- |
+| Keep the first instant for all attempts | Every takeover and every unrelated alteration would fail the request, also the first fence of a new table. |
+| Redirect to a URL with the instant in it, which only a waiting client follows | It closes every hole, but `curl` and many libraries don't follow a redirected POST. |
+| Refuse requests for a while after a pause of the process | It trusts a clock, and sees no delay in the network. |
+| Iceberg's `Idempotency-Key` | Only its newest clients send one, and the keys would have to be stored. |
+| **Read the state, then check that the connection is open; take a new instant only if the request's subject is unchanged** | Chosen. It costs one non-blocking read of the socket. |
+
+The order matters: a client that still waits after the server has read the state had not yet sent any later request. For a new table
+the state is the name's generation in the catalog, which one put-if-absent can fill once.
+
+What is left is a request that arrives late while the end of its connection has not arrived. The history check's proxy does just
+that, on purpose, so its unguarded creations can still come back. A limit or property that was changed and changed back
+also looks unchanged to a stalled server, but only if that server has not seen the connection end.
 
 ## Times that go back
 

@@ -12,6 +12,7 @@ is one in which nothing would have failed.
 | A table that dropped a column still has its values in the files. Adding a column after the import would have reused the id, and brought them back. | Design; a Spark test covers it | The schema reserves the old table's ids. |
 | An incremental scan takes the files of every `append` and ignores deletes. | Iceberg's source | Commits to keyed tables, and imports with deletes, are `overwrite`. |
 | After a 4xx, Spark deletes the data files of its commit. | Iceberg's source | Any failure after the commit, or of unknown outcome, is a 5xx. |
+| Older Java releases also delete them after a 503, which the HTTP server gave when overloaded, starting or stopping. 429 is repeated, but ends the same way. | Iceberg's pull requests 13352 and 13619, and the retry rules in 1.12's classes | 500, unless the release is known to repeat after `Retry-After` and to keep its files. |
 
 ## Which requirements are waived
 

@@ -6,16 +6,22 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.node.http.Lane;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,13 +29,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -66,6 +75,51 @@ class JavaWriteTest {
     static void stop() throws IOException {
         catalog.close();
         cluster.close();
+    }
+
+    @Test
+    void aCommitToAnOverloadedServerIsRepeatedAndLandsOnce() throws Exception {
+        create("crowded", Map.of());
+        Table table = catalog.loadTable(name("crowded"));
+        TableOperations operations = ((HasTableOperations) table).operations();
+        // A transaction's own commit would first load the table, and so wait for the server before it sent anything.
+        Transaction staged = table.newTransaction();
+        staged.newAppend()
+                .appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {1, "a"})))
+                .commit();
+        TableMetadata appended = ((BaseTransaction) staged).currentMetadata();
+        TableMetadata base = operations.current();
+        URI server = URI.create(cluster.url(0));
+        List<Socket> crowd = new ArrayList<>();
+        CompletableFuture<Void> commit;
+        try {
+            while (crowd.size() <= Lane.CATALOG.maxConcurrent()) {
+                crowd.add(new Socket(server.getHost(), server.getPort()));
+                crowd.getLast()
+                        .getOutputStream()
+                        .write("GET /iceberg/v1/config HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n"
+                                .getBytes(StandardCharsets.UTF_8));
+            }
+            await().atMost(Duration.ofMinutes(2)).until(() -> refusals(server) > 0);
+            commit = CompletableFuture.runAsync(() -> operations.commit(base, appended));
+            await().atMost(Duration.ofMinutes(2)).until(() -> refusals(server) > 1);
+        } finally {
+            for (Socket socket : crowd) {
+                socket.close();
+            }
+        }
+        commit.get();
+        assertThat(cluster.scan("crowded")).containsExactly(List.of("1", "a"));
+    }
+
+    private static double refusals(URI server) throws IOException {
+        try (InputStream metrics = server.resolve("/metrics").toURL().openStream()) {
+            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.matches("tidemark_http_requests_seconds_count.*iceberg.*503.*"))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
     }
 
     @Test

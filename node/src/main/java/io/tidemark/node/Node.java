@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.server.Server;
 import io.tidemark.engine.worker.Worker;
+import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
 import io.tidemark.node.api.Spool;
@@ -54,6 +55,7 @@ public final class Node implements AutoCloseable {
 
     private final List<Route> routes = new ArrayList<>();
     private String url = "";
+    private Runnable handOver = () -> {};
 
     private Node() {}
 
@@ -98,15 +100,21 @@ public final class Node implements AutoCloseable {
         stops.push(metrics::close);
 
         long requestMemory = Runtime.getRuntime().maxMemory() / HEAP_SHARE_OF_REQUESTS;
-        HttpServer http = new HttpServer(options.address(), security, requestMemory, metrics.registry());
+        HttpServer http = new HttpServer(
+                options.address(), security, requestMemory, IcebergRoutes::errorReply, metrics.registry());
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         Settings settings = scheduler.await(parsing);
         HttpTransport transport = scheduler.await(connecting);
 
-        ClusterStore cluster = scheduler.await(opening);
-        StoreProbe.check(cluster, scheduler);
+        StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
+        ClusterStore cluster = storeWait.retrying(() -> scheduler.await(opening), () -> {
+            ClusterStore opened = Stores.open(options.storeConfig());
+            stops.push(opened::close);
+            return opened;
+        });
+        storeWait.until(() -> StoreProbe.check(cluster, scheduler));
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
         boolean remote =
@@ -137,7 +145,8 @@ public final class Node implements AutoCloseable {
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             scheduler.awaitDone(scheduler.start(server::openTables), LONGEST_TABLE_LOAD);
             scheduler.awaitDone(scheduler.start(server::warmUp), LONGEST_WARM_UP);
-            server.start();
+            storeWait.until(server::start);
+            handOver = server::handOver;
             metrics.watch(server, url);
             routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
         }
@@ -155,6 +164,7 @@ public final class Node implements AutoCloseable {
                 cluster.config().main());
         stops.push(() -> {
             LOG.info("{} is stopping", name);
+            handOver.run();
             http.drain();
         });
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import io.tidemark.node.local.LocalNode;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,6 +73,25 @@ class LocalClusterTest {
             bystander.destroy();
             cluster.down();
         }
+    }
+
+    @Test
+    void aNodeLeavesItsLaunchersProcessGroupButNotItsSession() throws Exception {
+        LocalCluster cluster =
+                LocalCluster.up(ClusterOptions.builder(dir).workers(0).build());
+        try {
+            long node = cluster.servers().getFirst().pid();
+            assertThat(ps("pgid", node)).isEqualTo(Long.toString(node));
+            assertThat(ps("sess", node))
+                    .isEqualTo(ps("sess", ProcessHandle.current().pid()));
+        } finally {
+            cluster.down();
+        }
+    }
+
+    private static String ps(String field, long pid) throws IOException {
+        Process ps = new ProcessBuilder("ps", "-o", field + "=", "-p", Long.toString(pid)).start();
+        return new String(ps.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
     }
 
     @Test

@@ -4,6 +4,8 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.LockTimed;
 import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableState;
 
 /** Plans an index and starts its build. The reply is the index's id. */
 public record CreateIndex(IndexPlanned plan) implements Alteration {
@@ -16,5 +18,15 @@ public record CreateIndex(IndexPlanned plan) implements Alteration {
             term.record(LockTimed.of(planned.instant(), LockTimed.Step.PLAN, planned.lockTime()));
         }
         return planned.instant();
+    }
+
+    @Override
+    public boolean overtaken(TableState before, TableState now) {
+        boolean eventsExpired = now.horizon() > before.instant() + 1;
+        return now.findIndex(plan.name()).isEmpty()
+                && (eventsExpired
+                        || now.history().tailMap(before.instant(), false).values().stream()
+                                .anyMatch(event -> event.kind() == Event.Kind.DROP_INDEX
+                                        && event.detail().equals(plan.name())));
     }
 }

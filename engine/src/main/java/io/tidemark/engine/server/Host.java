@@ -6,5 +6,12 @@ import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 
-/** What all the tables on one server share. */
-record Host(NodeContext node, String url, ImportPolicy imports, Scratch scratch, TaskBoard board, Lifetime lifetime) {}
+/** What all the tables on one server share. Once its candidacy has ended, it takes over no table. */
+record Host(
+        NodeContext node,
+        String url,
+        ImportPolicy imports,
+        Scratch scratch,
+        TaskBoard board,
+        Lifetime lifetime,
+        Lifetime candidacy) {}

@@ -122,16 +122,21 @@ final class HostedTable implements TableSource {
         }
     }
 
-    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
     long execute(Command command) {
+        return execute(command, null, Caller.PRESENT);
+    }
+
+    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
+    long execute(Command command, @Nullable TableState atArrival, Caller caller) {
+        Copies copies = new Copies(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive();
         for (int tries = 1; ; tries++) {
             try {
-                return attempt(command.asOf(() -> timeline.fresh().state().instant()), inTime);
+                return attempt(copies.next(), inTime);
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE || !command.repeatable() || !inTime.getAsBoolean()) {
+                if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw e;
                 }
             }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -21,12 +22,16 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
 public final class Server implements AutoCloseable {
     private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+    /** With the store out of reach, the other servers find out by the silence. */
+    private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(1);
+
     private static final int LOCK_TIME_POLLS = 50;
     private static final Duration LOCK_TIME_POLL_PAUSE = Duration.ofMillis(10);
 
@@ -42,8 +47,14 @@ public final class Server implements AutoCloseable {
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch) {
-        this.host =
-                new Host(node, url, imports, scratch, new TaskBoard(node.scheduler()), new Lifetime(node.scheduler()));
+        this.host = new Host(
+                node,
+                url,
+                imports,
+                scratch,
+                new TaskBoard(node.scheduler()),
+                new Lifetime(node.scheduler()),
+                new Lifetime(node.scheduler()));
         this.catalog = new Catalog(node.store());
         this.tables = new HostedTables(host, catalog);
         this.directory = new ServerDirectory(node.store());
@@ -72,15 +83,20 @@ public final class Server implements AutoCloseable {
     }
 
     public TableState createTable(TableDefinition definition) {
+        return createTable(vacancy(definition.name(), Caller.PRESENT), definition);
+    }
+
+    public TableState createTable(Vacancy vacancy, TableDefinition definition) {
         String id = host.node().scheduler().uniqueName();
         return createTable(
-                new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false), List.of());
+                vacancy,
+                new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false),
+                List.of());
     }
 
     /** The table gets its name only after the commands have run, so nobody sees it half made. */
-    public TableState createTable(TableHeader header, List<Command> first) {
+    public TableState createTable(Vacancy vacancy, TableHeader header, List<Command> first) {
         String name = header.name();
-        int generation = nextGeneration(name);
         TableLog log = new TableLog(host.node().store(), header.id());
         // An Iceberg client brings the id that it was given, and may bring it twice.
         if (log.started()) {
@@ -97,17 +113,18 @@ public final class Server implements AutoCloseable {
             }
             throw e;
         }
-        if (!catalog.claim(new Catalog.Entry(name, generation, header.id()))) {
+        if (!catalog.claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
             table.drop(false);
             throw exists(name);
         }
         return table.fresh();
     }
 
-    public void checkNameFree(String name) {
-        if (findTable(name).isPresent()) {
-            throw exists(name);
-        }
+    /** Throws {@code exists} if a table has the name. */
+    public Vacancy vacancy(String name, Caller caller) {
+        Vacancy vacancy = new Vacancy(nextGeneration(name));
+        caller.checkWaiting();
+        return vacancy;
     }
 
     public List<String> tableNames() {
@@ -162,16 +179,25 @@ public final class Server implements AutoCloseable {
 
     /** Returns the command's instant. After {@code unavailable} its outcome is unknown. */
     public long execute(String table, Command command) {
-        return open(table).execute(command);
+        return execute(table, command, Caller.PRESENT);
     }
 
-    /** As by name, but never on a later table that has taken this one's name. */
+    public long execute(String table, Command command, Caller caller) {
+        return open(table).execute(command, null, caller);
+    }
+
     public long execute(TableState table, Command command) {
-        return tables.hosted(table.id()).execute(command);
+        return execute(table, command, Caller.PRESENT);
+    }
+
+    /** As by name, but it undoes nothing that came after this state, and leaves a later table of the name alone. */
+    public long execute(TableState table, Command command, Caller caller) {
+        return tables.hosted(table.id()).execute(command, table, caller);
     }
 
     /** @param keepFiles leaves the table's objects on the store */
-    public void dropTable(TableState table, boolean keepFiles) {
+    public void dropTable(TableState table, boolean keepFiles, Caller caller) {
+        caller.checkWaiting();
         tables.hosted(table.id()).drop(keepFiles);
     }
 
@@ -197,6 +223,16 @@ public final class Server implements AutoCloseable {
                 yield true;
             }
         }));
+    }
+
+    /** Lets other servers sequence this one's tables at once. It goes on answering, and takes none of them back. */
+    public void handOver() {
+        host.candidacy().end();
+        Scheduler scheduler = host.node().scheduler();
+        CompletableFuture<?>[] each = tables.all().stream()
+                .map(table -> scheduler.start(table.succession()::handOver))
+                .toArray(CompletableFuture<?>[]::new);
+        scheduler.awaitDone(CompletableFuture.allOf(each), LONGEST_HAND_OVER);
     }
 
     @Override

@@ -31,6 +31,7 @@ final class Succession {
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
+    private static final int HAND_OVER_TRIES = 3;
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
@@ -73,6 +74,26 @@ final class Succession {
         leadership().ifPresent(own -> own.term().sequencer().close());
     }
 
+    /** Says in the log that the table has no sequencer, so that the next need not wait for this one's silence. */
+    void handOver() {
+        resign();
+        // The last batch may still be on its way to the same slot.
+        for (int tries = 0; tries < HAND_OVER_TRIES && ownEpoch >= 0 && namesThisTerm(timeline.known()); tries++) {
+            host.lifetime().attempt("Handing over a table", () -> {
+                Head end = timeline.freshAndWhole();
+                if (namesThisTerm(end)) {
+                    Sequencer.takeOver(timeline, host.node().scheduler(), end, "")
+                            .close();
+                }
+            });
+        }
+    }
+
+    private boolean namesThisTerm(Head head) {
+        return head.state().leader().epoch() == ownEpoch
+                && !head.state().header().dropped();
+    }
+
     /** Called again and again by one thread. */
     void watch() {
         Leader leader = timeline.known().state().leader();
@@ -96,11 +117,11 @@ final class Succession {
         boolean busy = end.slot() > slotAtLastMiss && silence.compareTo(SILENCE_WHILE_WRITING) < 0;
         slotAtLastMiss = end.slot();
         boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
-        if ((vacant || silent)
-                && end.state().leader().equals(leader)
-                && !end.state().header().dropped()) {
+        boolean handedOver = end.state().leader().url().isEmpty();
+        boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
+        if (due && host.candidacy().alive() && !end.state().header().dropped()) {
             takeOver(end);
-            unansweredTakeovers += vacant ? 0 : 1;
+            unansweredTakeovers += vacant || handedOver ? 0 : 1;
         }
     }
 

@@ -179,7 +179,7 @@ class ServerTest {
     void aDropWhoseReplyIsLostStillSucceeds() {
         Server follower = follower();
         loseForwardedReply.set(true);
-        follower.dropTable(follower.table("t"), false);
+        follower.dropTable(follower.table("t"), false, Caller.PRESENT);
         assertThat(follower.tableNames()).isEmpty();
         assertThat(loseForwardedReply).isFalse();
     }
@@ -228,8 +228,8 @@ class ServerTest {
 
     @Test
     void aLatePropertyDoesNotOverrideALaterOne() {
-        executeTwice(new AlterTable(new TableAltered(null, Map.of("owner", "old"), List.of())));
-        first.execute("t", new AlterTable(new TableAltered(null, Map.of("owner", "new"), List.of())));
+        executeTwice(setProperty("owner", "old"));
+        first.execute("t", setProperty("owner", "new"));
         assertThat(deliverLateCopy().header().properties()).containsEntry("owner", "new");
     }
 
@@ -240,6 +240,70 @@ class ServerTest {
         long later = first.table("t").instant();
         write(first, true);
         assertThat(deliverLateCopy().horizon()).isLessThanOrEqualTo(later);
+    }
+
+    @Test
+    void aServerThatStallsWithACreateDoesNotUndoADrop() {
+        TableState atArrival = first.table("t");
+        second.execute("t", new DropIndex(second.execute("t", slowBuild("repeat"))));
+        assertOutOfDate(atArrival, slowBuild("late"));
+        second.execute("t", new Clean(0L, false));
+        assertOutOfDate(atArrival, slowBuild("late"));
+        assertThat(first.table("t").indexes()).isEmpty();
+    }
+
+    @Test
+    void aServerThatStallsOverridesNoLaterSettingAndExpiresNoLaterInstant() {
+        long index = first.execute("t", slowBuild("a"));
+        TableState atArrival = first.table("t");
+        second.execute("t", new LimitIndex(index, 3));
+        second.execute("t", setProperty("owner", "new"));
+        write(second, true);
+        assertOutOfDate(atArrival, new LimitIndex(index, 2));
+        assertOutOfDate(atArrival, setProperty("owner", "old"));
+        first.execute(atArrival, new Clean(0L, false));
+        assertThat(first.table("t").horizon()).isLessThanOrEqualTo(atArrival.instant());
+    }
+
+    @Test
+    void aServerThatStallsStillMakesAChangeThatNothingOvertook() {
+        TableState atArrival = first.table("t");
+        second.execute("t", setProperty("owner", "new"));
+        first.execute(atArrival, slowBuild("a"));
+        first.execute(atArrival, setProperty("team", "parcels"));
+        assertThat(first.table("t").indexes()).hasSize(1);
+        assertThat(first.table("t").header().properties()).containsOnlyKeys("owner", "team");
+    }
+
+    @Test
+    void aServerThatStallsWithANewTableDoesNotUndoADrop() {
+        TableDefinition table = new TableDefinition("u", first.table("t").schema(), Retention.DEFAULT);
+        Vacancy atArrival = first.vacancy("u", Caller.PRESENT);
+        second.dropTable(second.createTable(table), false, Caller.PRESENT);
+        assertThatThrownBy(() -> first.createTable(atArrival, table))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.EXISTS);
+        assertThat(first.tableNames()).containsExactly("t");
+    }
+
+    @Test
+    void aHandOverIsInTheLogSoThatNobodyWaitsForSilence() {
+        Server successor = follower();
+        Server leaving = successor.equals(first) ? second : first;
+        successor.handOver();
+        leaving.handOver();
+        assertThat(successor.table("t").leader().url()).isEmpty();
+
+        startServer("third");
+        write(leaving, true);
+        assertThat(successor.table("t").leader().url()).isEqualTo("third");
+    }
+
+    private void assertOutOfDate(TableState atArrival, Command command) {
+        assertThatThrownBy(() -> first.execute(atArrival, command)).hasMessageContaining("out of date");
+    }
+
+    private static AlterTable setProperty(String key, String value) {
+        return new AlterTable(new TableAltered(null, Map.of(key, value), List.of()));
     }
 
     private Server follower() {

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -30,10 +31,17 @@ public final class IcebergSchemas {
     public static org.apache.iceberg.Schema toIceberg(Schema schema, Map<String, String> properties) {
         // Iceberg allows no floating-point identifier fields.
         boolean identifies = schema.keyColumns().stream().noneMatch(IcebergSchemas::floating);
-        return new org.apache.iceberg.Schema(
-                schema.columns().size(),
-                fields(schema.columns(), properties),
-                identifies ? Set.copyOf(schema.key()) : Set.of());
+        try {
+            return new org.apache.iceberg.Schema(
+                    schema.columns().size(),
+                    fields(schema.columns(), properties),
+                    identifies ? Set.copyOf(schema.key()) : Set.of());
+        } catch (ValidationException e) {
+            throw ErrorCode.INVALID.error(
+                    "Iceberg cannot describe these columns, since it names a nested field by its path with dots. "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     /** Refuses the types and defaults that a table cannot hold. */

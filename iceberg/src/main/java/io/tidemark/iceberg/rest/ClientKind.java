@@ -19,7 +19,9 @@ enum ClientKind {
     static final Map<String, ClientKind> WAREHOUSES = Map.of("manifests", MANIFESTS, "writers", PLANNING);
 
     private static final String VERSION_HEADER = "x-client-version";
-    private static final Pattern VERSION = Pattern.compile("(Apache Iceberg|PyIceberg) ([0-9]{1,4})\\.([0-9]{1,4})");
+    private static final String JAVA = "Apache Iceberg";
+    private static final String PYTHON = "PyIceberg";
+    private static final Pattern VERSION = Pattern.compile("(" + JAVA + "|" + PYTHON + ") ([0-9]{1,4})\\.([0-9]{1,4})");
 
     static Dialect dialectOf(Map<String, String> headers) {
         return headers.getOrDefault(VERSION_HEADER, "").startsWith("PyIceberg 0.11.")
@@ -28,12 +30,20 @@ enum ClientKind {
     }
 
     static ClientKind of(Map<String, String> headers) {
+        return isAtLeast(headers, JAVA, 1, 11) || isAtLeast(headers, PYTHON, 0, 11) ? PLANNING : UNKNOWN;
+    }
+
+    /** Such a client repeats a commit after a 503 with {@code Retry-After}, and in the end calls its outcome unknown. */
+    static boolean keepsFilesAfter503(Map<String, String> headers) {
+        return isAtLeast(headers, JAVA, 1, 11);
+    }
+
+    private static boolean isAtLeast(Map<String, String> headers, String library, int major, int minor) {
         Matcher version = VERSION.matcher(headers.getOrDefault(VERSION_HEADER, ""));
-        if (!version.lookingAt()) {
-            return UNKNOWN;
+        if (!version.lookingAt() || !version.group(1).equals(library)) {
+            return false;
         }
-        int[] firstPlanning = version.group(1).equals("PyIceberg") ? new int[] {0, 11} : new int[] {1, 11};
         int[] release = {Integer.parseInt(version.group(2)), Integer.parseInt(version.group(3))};
-        return Arrays.compare(release, firstPlanning) >= 0 ? PLANNING : UNKNOWN;
+        return Arrays.compare(release, new int[] {major, minor}) >= 0;
     }
 }

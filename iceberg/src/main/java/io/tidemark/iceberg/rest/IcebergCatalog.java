@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.Vacancy;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
@@ -38,7 +40,8 @@ public final class IcebergCatalog {
             Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
                     + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
 
-    private record Call(Identifier id, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body) {
+    private record Call(
+            Identifier id, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body, Caller caller) {
         String table() {
             return id.table();
         }
@@ -69,10 +72,11 @@ public final class IcebergCatalog {
         importer = new Importer(context, server, policy);
         namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
         routes.put(Endpoint.V1_LIST_NAMESPACES, call -> namespaces.list(call.query.getOrDefault("parent", "")));
-        routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json()));
+        routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller));
         routes.put(Endpoint.V1_LOAD_NAMESPACE, call -> namespaces.load(call.id.namespace()));
-        routes.put(Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json()));
-        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace()));
+        routes.put(
+                Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json(), call.caller));
+        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller));
         routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
         routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace()));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);
@@ -96,18 +100,25 @@ public final class IcebergCatalog {
      * @param headers by name in lower case
      */
     public Reply handle(
-            String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body) {
+            String method,
+            String path,
+            Map<String, String> query,
+            Map<String, String> headers,
+            byte[] body,
+            Caller caller) {
         try {
             Call call = new Call(
                     new Identifier(Identifier.DEFAULT_NAMESPACE, ""),
                     query,
                     ClientKind.of(headers),
                     ClientKind.dialectOf(headers),
-                    body);
+                    body,
+                    caller);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""));
                 case "POST /imports" ->
-                    Reply.ofOwnRoute(() -> Json.object().put("instant", importer.run(ImportRequest.of(call.json()))));
+                    Reply.ofOwnRoute(() ->
+                            Json.object().put("instant", importer.run(ImportRequest.of(call.json()), caller)));
                 case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call.json()));
                 default -> route(method, path, call);
             };
@@ -139,7 +150,7 @@ public final class IcebergCatalog {
         if (route == null) {
             return unsupported(method, path);
         }
-        return inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body));
+        return inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body, call.caller));
     }
 
     /** Clients know these two errors by their text. */
@@ -172,16 +183,17 @@ public final class IcebergCatalog {
     private Reply createTable(Call call) {
         JsonNode request = call.json();
         TableHeader header = committer.define(call.named().table(), request);
+        Vacancy vacancy = server.vacancy(header.name(), call.caller);
         if (request.path("stage-create").asBoolean()) {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }
-        committer.create(header);
+        server.createTable(vacancy, header, List.of());
         return loadAfterChange(header.name(), call.client);
     }
 
     private Reply registerTable(Call call) {
         ImportRequest request = ImportRequest.ofRegistration(call.named().table(), call.json());
-        importer.run(request);
+        importer.run(request, call.caller);
         return loadAfterChange(request.table(), call.client);
     }
 
@@ -197,12 +209,13 @@ public final class IcebergCatalog {
     }
 
     private Reply commit(Call call) {
-        committer.commit(call.table(), call.json());
+        committer.commit(call.table(), call.json(), call.caller);
         return loadAfterChange(call.table(), call.client);
     }
 
     private Reply dropTable(Call call) {
-        server.dropTable(server.table(call.table()), !Boolean.parseBoolean(call.query.get("purgeRequested")));
+        server.dropTable(
+                server.table(call.table()), !Boolean.parseBoolean(call.query.get("purgeRequested")), call.caller);
         return Reply.NO_CONTENT;
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.log.Namespaces;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.util.JsonUtil;
 import org.pcollections.TreePMap;
 
@@ -35,7 +37,7 @@ record NamespaceRoutes(Server server, Namespaces stored) {
         return parent.isEmpty() || exists(parent) ? Reply.of(reply) : missing(parent);
     }
 
-    Reply create(JsonNode request) {
+    Reply create(JsonNode request, Caller caller) {
         String name = String.join(".", Json.read("namespace", () -> JsonUtil.getStringList("namespace", request)));
         Names.check("namespace", name);
         if (name.contains(".")) {
@@ -43,7 +45,7 @@ record NamespaceRoutes(Server server, Namespaces stored) {
                     "Cannot create the namespace '" + name + "': it must have one level, and no dot");
         }
         TreePMap<String, String> properties = TreePMap.from(texts(request, "properties"));
-        stored.update(all -> {
+        change(caller, all -> {
             if (name.equals(DEFAULT_NAMESPACE) || all.containsKey(name)) {
                 throw ErrorCode.EXISTS.error("Namespace already exists: " + name);
             }
@@ -56,7 +58,7 @@ record NamespaceRoutes(Server server, Namespaces stored) {
         return described(name, propertiesIn(stored.all(), name));
     }
 
-    Reply update(String name, JsonNode request) {
+    Reply update(String name, JsonNode request, Caller caller) {
         Map<String, String> updates = texts(request, "updates");
         List<String> removals = request.hasNonNull("removals")
                 ? Json.read("removals", () -> JsonUtil.getStringList("removals", request))
@@ -65,8 +67,10 @@ record NamespaceRoutes(Server server, Namespaces stored) {
             return Reply.error(422, "UnprocessableEntityException", "Cannot both set and remove a property");
         }
         Map<String, String> before = propertiesIn(
-                stored.update(all -> all.plus(
-                        name, propertiesIn(all, name).minusAll(removals).plusAll(updates))),
+                change(
+                        caller,
+                        all -> all.plus(
+                                name, propertiesIn(all, name).minusAll(removals).plusAll(updates))),
                 name);
         ObjectNode reply = Json.object();
         updates.keySet().forEach(reply.putArray("updated")::add);
@@ -75,14 +79,14 @@ record NamespaceRoutes(Server server, Namespaces stored) {
         return Reply.of(reply);
     }
 
-    Reply drop(String name) {
+    Reply drop(String name, Caller caller) {
         if (name.equals(DEFAULT_NAMESPACE)) {
             throw ErrorCode.INVALID.error("Cannot drop the namespace '" + name + "': it always exists");
         }
         if (!tablesIn(name).isEmpty()) {
             return Reply.error(409, "NamespaceNotEmptyException", "Namespace " + name + " is not empty");
         }
-        stored.update(all -> all.minus(name));
+        change(caller, all -> all.minus(name));
         return Reply.NO_CONTENT;
     }
 
@@ -100,6 +104,14 @@ record NamespaceRoutes(Server server, Namespaces stored) {
 
     static Reply missing(String name) {
         return Reply.error(404, "NoSuchNamespaceException", "Namespace does not exist: " + name);
+    }
+
+    private TreePMap<String, TreePMap<String, String>> change(
+            Caller caller, UnaryOperator<TreePMap<String, TreePMap<String, String>>> change) {
+        return stored.update(all -> {
+            caller.checkWaiting();
+            return change.apply(all);
+        });
     }
 
     private List<Identifier> tablesIn(String namespace) {

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Map;
@@ -35,8 +36,22 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
         return new Reply(status, JSON, Json.bytes(body));
     }
 
+    /**
+     * An error of the server around the catalog: it is starting, stopping or overloaded. The request may be a commit, and
+     * this copy or an earlier one may have landed.
+     */
+    public static Reply ofServerError(TidemarkException error, String method, Map<String, String> requestHeaders) {
+        Reply reply = error(error);
+        if (error.code() != ErrorCode.UNAVAILABLE) {
+            return reply;
+        }
+        return method.equals("POST") && !ClientKind.keepsFilesAfter503(requestHeaders)
+                ? error(ErrorCode.INTERNAL.error(error.getMessage()))
+                : new Reply(reply.status, Map.of("Retry-After", "1"), reply.body);
+    }
+
     /** After a 4xx, and in older releases a 503, a client deletes the files of its commit. Only a refusal may have one. */
-    public static Reply error(TidemarkException error) {
+    static Reply error(TidemarkException error) {
         String message = error.getMessage();
         return switch (error.code()) {
             case INVALID, EXPIRED, TOO_LARGE -> error(400, "BadRequestException", message);

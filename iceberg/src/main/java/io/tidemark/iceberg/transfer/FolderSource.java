@@ -9,7 +9,7 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
-import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ final class FolderSource {
                                 location, context.parquet().fieldsOf(location), PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
         return new ForeignTable(
-                IcebergSchemas.toIceberg(schema, Map.of()),
+                new Description(schema.columns(), List.of(), Map.of()),
                 0,
                 files.stream()
                         .map(file -> new ForeignTable.File(

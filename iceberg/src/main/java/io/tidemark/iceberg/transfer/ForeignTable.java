@@ -1,10 +1,11 @@
 package io.tidemark.iceberg.transfer;
 
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.iceberg.metadata.Description;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A table that was written by others, with the field ids that its files use. */
-record ForeignTable(org.apache.iceberg.Schema schema, int lastColumnId, List<File> files) {
+record ForeignTable(Description schema, int lastColumnId, List<File> files) {
     record File(String location, Binding binding, RoaringBitmap deleted) {}
 }

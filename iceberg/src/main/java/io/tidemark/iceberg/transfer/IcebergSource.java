@@ -7,6 +7,7 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.StoreFileIO;
@@ -46,7 +47,7 @@ final class IcebergSource {
         List<Column> columns = IcebergSchemas.columnsOf(metadata.schema());
         List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler());
         return new ForeignTable(
-                metadata.schema(),
+                Description.of(metadata.schema()),
                 metadata.lastColumnId(),
                 context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)));
     }

@@ -6,7 +6,9 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.CatalogFiles;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.Vacancy;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
@@ -44,9 +46,9 @@ public final class Importer {
     }
 
     /** Returns the instant of the import. */
-    public long run(ImportRequest request) {
+    public long run(ImportRequest request, Caller caller) {
         Names.check("table", request.table());
-        server.checkNameFree(request.table());
+        Vacancy vacancy = server.vacancy(request.table(), caller);
         ForeignTable foreign = read(request);
         TableHeader plain = TableHeaders.of(
                 context.scheduler().uniqueName(),
@@ -60,7 +62,7 @@ public final class Importer {
                 ? plain
                 : plain.withProperties(plain.properties().plus(IcebergView.PATH_COLUMNS, pathColumns));
         List<Command> first = foreign.files().isEmpty() ? List.of() : List.of(commitOf(header, foreign.files()));
-        TableState state = server.createTable(header, first);
+        TableState state = server.createTable(vacancy, header, first);
         return state.snapshots().isEmpty() ? state.instant() : state.snapshots().firstKey();
     }
 

@@ -5,8 +5,11 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.Vacancy;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataJson;
@@ -57,30 +60,25 @@ public final class TableCommitter {
         if (request.hasNonNull("location")) {
             throw locationRefused();
         }
-        TableHeader header = Json.read(
+        return Json.read(
                 "table",
                 () -> TableHeaders.of(
                         context.scheduler().uniqueName(),
                         name,
-                        TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request))),
+                        Description.of(
+                                TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request)))),
                         0,
                         request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
-        server.checkNameFree(header.name());
-        return header;
     }
 
-    public void create(TableHeader header) {
-        server.createTable(header, List.of());
-    }
-
-    public void commit(String table, JsonNode body) {
+    public void commit(String table, JsonNode body, Caller caller) {
         UpdateTableRequest request = Json.read("commit", () -> UpdateTableRequestParser.fromJson(body));
         Updates updates = new Updates(request.updates());
         try {
             if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
-                createStaged(table, updates);
+                createStaged(table, updates, caller);
             } else {
-                update(server.table(table), updates, request.requirements());
+                update(server.table(table), updates, request.requirements(), caller);
             }
         } catch (TidemarkException e) {
             // These leave the outcome unknown, which every client understands from a 500.
@@ -91,12 +89,12 @@ public final class TableCommitter {
     }
 
     /** The table appears with its first rows, or not at all. */
-    private void createStaged(String name, Updates updates) {
+    private void createStaged(String name, Updates updates, Caller caller) {
         String id = Objects.requireNonNullElse(updates.uuid, "").replace("-", "");
         if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
             throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
         }
-        TableHeader header = TableHeaders.of(id, name, updates.schema, 0, updates.set);
+        TableHeader header = TableHeaders.of(id, name, Description.of(updates.schema), 0, updates.set);
         checkIdentity(header, updates);
         unlessDone(
                 () -> server.findTable(name)
@@ -106,18 +104,19 @@ public final class TableCommitter {
                     if (server.findTable(name).isPresent()) {
                         throw ErrorCode.REFUSED.error("Requirement failed: table already exists");
                     }
+                    Vacancy vacancy = server.vacancy(name, caller);
                     if (updates.snapshots.isEmpty()) {
-                        create(header);
+                        server.createTable(vacancy, header, List.of());
                         return;
                     }
                     Append append = new Append(updates.snapshots);
                     ClientFiles files = append.files(context.store(), policy, header);
-                    server.createTable(header, List.of(append.toCommit(context, header, files, null)));
+                    server.createTable(vacancy, header, List.of(append.toCommit(context, header, files, null)));
                     discard(files);
                 });
     }
 
-    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements) {
+    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Caller caller) {
         // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
         Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
         if (append != null && append.committedIn(state)) {
@@ -135,7 +134,7 @@ public final class TableCommitter {
                 || !change.removed().isEmpty();
         if (append == null) {
             if (alters) {
-                server.execute(state, new AlterTable(change));
+                server.execute(state, new AlterTable(change), caller);
             }
             return;
         }
@@ -145,7 +144,7 @@ public final class TableCommitter {
         Long unchangedSince = append.unchangedSince(state, requirements);
         unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.execute(state, append.toCommit(context, state.header(), files, unchangedSince));
+            server.execute(state, append.toCommit(context, state.header(), files, unchangedSince), caller);
             discard(files);
         });
     }

@@ -8,7 +8,7 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
-import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.Names;
@@ -33,7 +33,7 @@ public final class TableHeaders {
      * @param reservedIds the highest field id that the table's files may hold
      */
     public static TableHeader of(
-            String id, String name, org.apache.iceberg.Schema schema, int reservedIds, Map<String, String> requested) {
+            String id, String name, Description schema, int reservedIds, Map<String, String> requested) {
         Names.check("table", name);
         Map<String, String> properties = new HashMap<>(requested);
         String version = properties.remove(TableProperties.FORMAT_VERSION);
@@ -42,16 +42,16 @@ public final class TableHeaders {
         }
         String key = properties.remove(ServedProperties.KEY);
         List<String> keyNames = key == null
-                ? IcebergSchemas.identifierNames(schema)
+                ? schema.identifiers()
                 : Arrays.stream(key.split(",")).map(String::strip).toList();
         TableHeader header = new TableHeader(
                 id,
                 name,
-                schemaOf(IcebergSchemas.columnsOf(schema), keyNames, reservedIds),
+                schemaOf(schema.columns(), keyNames, reservedIds),
                 retention(properties.remove(ServedProperties.RETAIN_SECONDS)),
                 false);
-        return header.withProperties(TreePMap.from(ServedProperties.storable(header, properties))
-                .plusAll(IcebergSchemas.commentsOf(schema)));
+        return header.withProperties(
+                TreePMap.from(ServedProperties.storable(header, properties)).plusAll(schema.comments()));
     }
 
     /** Checks the columns by the rules of every table. */

@@ -8,16 +8,23 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
+import io.tidemark.engine.server.TableDefinition;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.Retention;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IcebergCatalogTest {
     private static final String SCHEMA =
@@ -71,12 +78,24 @@ class IcebergCatalogTest {
         assertThat(server.tableNames()).containsExactly("sales.t");
     }
 
+    @ParameterizedTest
+    @CsvSource({"a.b, struct<b:int>", "a.element, list<int>", "a.element.b, list<struct<b:int>>"})
+    void columnsThatIcebergCannotTellApartGetAClearRefusal(String name, String typeOfA) {
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition(name, "int", false), new ColumnDefinition("a", typeOfA, false));
+        server.createTable(new TableDefinition("t", Schemas.create(columns, List.of()), Retention.DEFAULT));
+        Reply reply = post("/default/tables/t", "{'requirements': [], 'updates': []}");
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).asString().contains("Iceberg cannot describe", name);
+    }
+
     private Reply post(String path, String json) {
         return catalog.handle(
                 "POST",
                 "/v1/namespaces" + path,
                 Map.of(),
                 Map.of(),
-                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+                Caller.PRESENT);
     }
 }

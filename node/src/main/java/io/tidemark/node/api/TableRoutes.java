@@ -55,13 +55,14 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()));
-        TableState table = server.createTable(new TableDefinition(request.text("name"), schema, retention));
+        TableDefinition definition = new TableDefinition(request.text("name"), schema, retention);
+        TableState table = server.createTable(server.vacancy(definition.name(), exchange::clientWaiting), definition);
         LOG.info("Created table {} with id {}", table.name(), table.id());
         return views().table(table);
     }
 
     private Object drop(Exchange exchange) {
-        server.dropTable(Target.of(server, exchange).table(), false);
+        Target.of(server, exchange).drop();
         LOG.info("Dropped table {}", Paths.table(exchange));
         return Map.of();
     }

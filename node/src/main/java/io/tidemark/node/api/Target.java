@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
@@ -10,12 +11,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table that a request is to change. A client that repeats requests says in a header which table and instant it has
- * seen, because a frozen server may still carry out the copy that the client gave up on.
+ * The table that a request is to change. A copy that its client gave up on may arrive much later. A closed connection
+ * usually shows that, and a header that says which table and instant the client has seen always does.
  *
  * @param seen null if the request has no such header
  */
-record Target(Server server, TableState table, @Nullable Long seen) {
+record Target(Server server, TableState table, @Nullable Long seen, Caller caller) {
     private static final String HEADER = "Tidemark-Seen";
     private static final Pattern FORM = Pattern.compile("([^:]+):([0-9]{1,18})");
 
@@ -24,11 +25,16 @@ record Target(Server server, TableState table, @Nullable Long seen) {
         return new Target(
                 server,
                 table,
-                exchange.header(HEADER).map(text -> instantIn(text, table)).orElse(null));
+                exchange.header(HEADER).map(text -> instantIn(text, table)).orElse(null),
+                exchange::clientWaiting);
     }
 
     long execute(Command command) {
-        return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command);
+        return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
+    }
+
+    void drop() {
+        server.dropTable(table, false, caller);
     }
 
     private static long instantIn(String header, TableState table) {

@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.server.Caller;
 import io.tidemark.engine.server.Server;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
@@ -76,7 +77,10 @@ record WriteRoutes(
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
-        long instant = CurrentTable.call(server, table, () -> server.execute(table, partitions.resolve(table, commit)));
+        // A part names its table. Files do not, so a late copy could add them to a new table of the same name.
+        Caller caller = commit.files().isEmpty() ? Caller.PRESENT : exchange::clientWaiting;
+        long instant = CurrentTable.call(
+                server, table, () -> server.execute(table, partitions.resolve(table, commit), caller));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -36,14 +35,21 @@ final class Dispatcher extends Handler.Abstract {
 
     private final Guard guard;
     private final Admission admission;
+    private final ErrorStyle errors;
     private final MeterRegistry metrics;
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private volatile @Nullable RouteTable routes;
+    private volatile String startNote = "";
 
-    Dispatcher(Guard guard, Admission admission, MeterRegistry metrics) {
+    Dispatcher(Guard guard, Admission admission, ErrorStyle errors, MeterRegistry metrics) {
         this.guard = guard;
         this.admission = admission;
+        this.errors = errors;
         this.metrics = metrics;
+    }
+
+    void explainStart(String note) {
+        startNote = note;
     }
 
     void serve(List<Route> served) {
@@ -54,7 +60,6 @@ final class Dispatcher extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback done) {
         Callback callback = Callback.from(() -> finish(request, done), done::failed);
         String name = "none";
-        Function<TidemarkException, byte[]> errorBody = Json::error;
         try {
             String path = Request.getPathInContext(request);
             RouteTable.Match match = routes().find(request.getMethod(), path).orElse(null);
@@ -63,7 +68,6 @@ final class Dispatcher extends Handler.Abstract {
                 throw ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path);
             }
             name = match.route().method() + " " + match.route().path();
-            errorBody = match.route().errorBody();
             if (!match.route().open()) {
                 guard.check(request);
             }
@@ -72,8 +76,9 @@ final class Dispatcher extends Handler.Abstract {
             callback.succeeded();
         } catch (IOException | RuntimeException | StackOverflowError e) {
             TidemarkException error = Failures.classify(e);
-            record(request, new Outcome(name, error.code().httpStatus()));
-            Failures.report(response, error, errorBody.apply(error), callback);
+            ErrorStyle.Reply reply = Failures.replyTo(request, error, errors);
+            record(request, new Outcome(name, reply.status()));
+            Failures.report(response, error, reply, callback);
         }
         return true;
     }
@@ -90,7 +95,8 @@ final class Dispatcher extends Handler.Abstract {
     }
 
     private RouteTable routes() {
-        return Optional.ofNullable(routes).orElseThrow(() -> ErrorCode.UNAVAILABLE.error("This node is starting"));
+        return Optional.ofNullable(routes)
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. " + startNote).strip()));
     }
 
     private void run(RouteTable.Match match, Request request, Response response) throws IOException {

@@ -49,6 +49,10 @@ public final class Exchange {
         return request.getMethod();
     }
 
+    String clientAddress() {
+        return Request.getRemoteAddr(request);
+    }
+
     public String rawPath() {
         return request.getHttpURI().getPath();
     }
@@ -99,6 +103,10 @@ public final class Exchange {
 
     /** By lower-case name. */
     public Map<String, String> headers() {
+        return headersOf(request);
+    }
+
+    static Map<String, String> headersOf(Request request) {
         return request.getHeaders().stream()
                 .collect(Collectors.toMap(HttpField::getLowerCaseName, HttpField::getValue, (first, second) -> first));
     }
@@ -123,6 +131,12 @@ public final class Exchange {
     /** The body as a JSON object with no fields but these. */
     public Fields fields(String... known) {
         return new Fields(Json.parse(bodyBytes()), List.of(known));
+    }
+
+    /** False once the client is known to have closed its connection. What is left of the body is lost. */
+    public boolean clientWaiting() {
+        bodyBytes();
+        return ClientConnection.isOpen(request);
     }
 
     /** Claims heap until the request ends. Throws {@code unavailable} if there is none. */

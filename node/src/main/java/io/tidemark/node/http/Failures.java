@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpException;
@@ -42,7 +43,12 @@ final class Failures {
         return ErrorCode.INTERNAL.error("Internal error: " + failure + ". The server's log has more.", failure);
     }
 
-    static void report(Response response, TidemarkException error, byte[] body, Callback callback) {
+    static ErrorStyle.Reply replyTo(Request request, TidemarkException error, ErrorStyle style) {
+        String path = Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
+        return style.reply(error, request.getMethod(), path, Exchange.headersOf(request));
+    }
+
+    static void report(Response response, TidemarkException error, ErrorStyle.Reply reply, Callback callback) {
         Request request = response.getRequest();
         String what = request.getMethod() + " " + request.getHttpURI().getPath();
         if (error.code() == ErrorCode.INTERNAL) {
@@ -51,19 +57,18 @@ final class Failures {
             LOG.warn("{} failed: {}", what, error.getMessage());
         }
         if (response.isCommitted()) {
-            cut(response, error, body, callback);
+            cut(response, error, reply.body(), callback);
             return;
         }
         response.reset();
-        response.setStatus(error.code().httpStatus());
         if (error.code() == ErrorCode.UNAUTHORIZED) {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         }
-        send(response, body, callback);
+        send(response, reply, callback);
     }
 
     /** Answers the requests that Jetty itself refuses, such as one with a malformed path. */
-    static boolean reportRefused(Request request, Response response, Callback callback) {
+    static boolean reportRefused(Request request, Response response, Callback callback, ErrorStyle style) {
         ErrorCode code = switch (response.getStatus()) {
             case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 -> ErrorCode.TOO_LARGE;
             case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
@@ -74,9 +79,8 @@ final class Failures {
                         : ErrorCode.INTERNAL;
             default -> ErrorCode.INVALID;
         };
-        response.setStatus(code.httpStatus());
         String message = "Cannot take the request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-        send(response, Json.error(code.error(message)), callback);
+        send(response, replyTo(request, code.error(message), style), callback);
         return true;
     }
 
@@ -84,9 +88,11 @@ final class Failures {
         return failure instanceof EofException || (failure.getCause() != null && clientLeft(failure.getCause()));
     }
 
-    private static void send(Response response, byte[] body, Callback callback) {
+    private static void send(Response response, ErrorStyle.Reply reply, Callback callback) {
+        response.setStatus(reply.status());
+        reply.headers().forEach(response.getHeaders()::put);
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
-        response.write(true, ByteBuffer.wrap(body), callback);
+        response.write(true, ByteBuffer.wrap(reply.body()), callback);
     }
 
     /** Unfinished JSON stays invalid with the error after it. In CSV the error could pass for a row. */

@@ -32,7 +32,12 @@ public final class HttpServer implements AutoCloseable {
     private final Dispatcher dispatcher;
 
     /** Starts to listen. Each {@link Pool} gets {@code memoryBudgetBytes} of the heap. */
-    public HttpServer(InetSocketAddress address, Security security, long memoryBudgetBytes, MeterRegistry metrics) {
+    public HttpServer(
+            InetSocketAddress address,
+            Security security,
+            long memoryBudgetBytes,
+            ErrorStyle errors,
+            MeterRegistry metrics) {
         if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()
                     + " with no token. Set TIDEMARK_TOKEN or --token-file, the same on every node.");
@@ -45,10 +50,10 @@ public final class HttpServer implements AutoCloseable {
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);
         jetty = new Server(threads);
         connector = connector(jetty, address, security);
-        dispatcher = new Dispatcher(new Guard(security.token()), new Admission(memoryBudgetBytes), metrics);
+        dispatcher = new Dispatcher(new Guard(security.token()), new Admission(memoryBudgetBytes), errors, metrics);
         jetty.addConnector(connector);
         jetty.setHandler(new GracefulHandler(dispatcher));
-        jetty.setErrorHandler(Failures::reportRefused);
+        jetty.setErrorHandler((request, response, done) -> Failures.reportRefused(request, response, done, errors));
         try {
             jetty.start();
         } catch (Exception e) {
@@ -88,6 +93,11 @@ public final class HttpServer implements AutoCloseable {
 
     public int port() {
         return connector.getLocalPort();
+    }
+
+    /** Adds to the 503 of a node that is starting. */
+    public void explainStart(String note) {
+        dispatcher.explainStart(note);
     }
 
     public void serve(List<Route> routes) {

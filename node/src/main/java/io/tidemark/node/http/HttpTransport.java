@@ -25,6 +25,7 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -73,11 +74,11 @@ public final class HttpTransport implements Transport, AutoCloseable {
     }
 
     public static Route route(String path, UnaryOperator<byte[]> handler) {
-        return Route.of(
-                "POST",
-                path,
-                Lane.INTERNAL,
-                exchange -> exchange.send(MEDIA_TYPE, handler.apply(exchange.bodyBytes())));
+        return Route.of("POST", path, Lane.INTERNAL, exchange -> {
+            Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
+            exchange.setHeader(Protocol.HEADER, Protocol.VERSION);
+            exchange.send(MEDIA_TYPE, handler.apply(exchange.bodyBytes()));
+        });
     }
 
     @Override
@@ -87,6 +88,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
         HttpPost request = new HttpPost(url + path);
+        request.setHeader(Protocol.HEADER, Protocol.VERSION);
         request.setEntity(new ByteArrayEntity(message, null));
         return send(url, request, timeout);
     }
@@ -111,7 +113,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
         try {
             Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
             try {
-                return client.execute(request, reply -> body(url, reply));
+                return client.execute(request, reply -> body(url, request, reply));
             } finally {
                 deadline.cancel(false);
             }
@@ -124,9 +126,15 @@ public final class HttpTransport implements Transport, AutoCloseable {
         }
     }
 
-    private byte[] body(String url, ClassicHttpResponse reply) throws IOException {
+    private byte[] body(String url, HttpUriRequestBase request, ClassicHttpResponse reply) throws IOException {
         byte[] body = reply.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(reply.getEntity());
         if (reply.getCode() == HttpStatus.SC_OK) {
+            if (request.containsHeader(Protocol.HEADER)) {
+                Protocol.check(
+                        Optional.ofNullable(reply.getFirstHeader(Protocol.HEADER))
+                                .map(Header::getValue),
+                        url);
+            }
             return body;
         }
         if (reply.getCode() == HttpStatus.SC_UNAUTHORIZED) {

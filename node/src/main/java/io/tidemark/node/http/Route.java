@@ -1,6 +1,5 @@
 package io.tidemark.node.http;
 
-import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -12,14 +11,7 @@ import java.util.function.Function;
  * @param query the query parameters that it takes; a prefix route takes any
  * @param open whether it needs no token
  */
-public record Route(
-        String method,
-        String path,
-        Lane lane,
-        List<String> query,
-        boolean open,
-        Function<TidemarkException, byte[]> errorBody,
-        Action action) {
+public record Route(String method, String path, Lane lane, List<String> query, boolean open, Action action) {
     public static final String ANY_METHOD = "*";
 
     /** Replies through the exchange. The reply is complete only if this returns normally. */
@@ -29,7 +21,7 @@ public record Route(
     }
 
     public static Route of(String method, String path, Lane lane, Action action) {
-        return new Route(method, path, lane, List.of(), false, Json::error, action);
+        return new Route(method, path, lane, List.of(), false, action);
     }
 
     /** A route that replies with what the function returns, as JSON. */
@@ -38,15 +30,11 @@ public record Route(
     }
 
     public Route withQuery(String... names) {
-        return new Route(method, path, lane, List.of(names), open, errorBody, action);
+        return new Route(method, path, lane, List.of(names), open, action);
     }
 
     public Route withoutToken() {
-        return new Route(method, path, lane, query, true, errorBody, action);
-    }
-
-    public Route withErrorBody(Function<TidemarkException, byte[]> json) {
-        return new Route(method, path, lane, query, open, json, action);
+        return new Route(method, path, lane, query, true, action);
     }
 
     /** HEAD is a GET whose body is left out, so it is not offered where making that body reads a whole table. */

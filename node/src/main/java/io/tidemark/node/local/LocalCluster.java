@@ -4,10 +4,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.StoreWait;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A cluster of processes on this machine, described by {@code cluster.json} in its folder. They outlive this object. */
 public final class LocalCluster {
@@ -25,6 +29,12 @@ public final class LocalCluster {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
+
+    private enum Health {
+        STARTING,
+        NO_STORE,
+        READY
+    }
 
     private record Description(String store, List<LocalNode> nodes) {}
 
@@ -48,7 +58,7 @@ public final class LocalCluster {
         List<LocalNode> nodes = new ClusterPlan(options, Machine.current()).nodes();
         LocalCluster cluster =
                 new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
-        cluster.start(nodes);
+        cluster.start(nodes, false);
         return cluster;
     }
 
@@ -112,7 +122,7 @@ public final class LocalCluster {
     /** Stops a node if it is running, starts it at the same URL, and returns when it answers. */
     public void restart(String name) {
         Processes.stop(List.of(node(name)));
-        start(List.of(node(name)));
+        start(List.of(node(name)), true);
     }
 
     public void down() {
@@ -123,7 +133,8 @@ public final class LocalCluster {
         return nodes().stream().filter(node -> node.role().equals(role)).toList();
     }
 
-    private void start(List<LocalNode> nodes) {
+    /** @param waitForStore false while the store's address may be a typing mistake */
+    private void start(List<LocalNode> nodes, boolean waitForStore) {
         Map<String, Process> started = new LinkedHashMap<>();
         boolean ready = false;
         try {
@@ -133,7 +144,7 @@ public final class LocalCluster {
             save(started);
             long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
             for (Map.Entry<String, Process> entry : started.entrySet()) {
-                awaitReady(node(entry.getKey()), entry.getValue(), deadline);
+                awaitReady(node(entry.getKey()), entry.getValue(), deadline, waitForStore);
             }
             ready = true;
         } catch (IOException e) {
@@ -159,9 +170,11 @@ public final class LocalCluster {
         Files.move(draft, dir.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private void awaitReady(LocalNode node, Process process, long deadline) throws IOException {
-        while (!answers(node)) {
-            if (!process.isAlive() || System.nanoTime() - deadline > 0) {
+    private void awaitReady(LocalNode node, Process process, long deadline, boolean waitForStore) throws IOException {
+        for (Health health = health(node); health != Health.READY; health = health(node)) {
+            if (!process.isAlive()
+                    || System.nanoTime() - deadline > 0
+                    || (health == Health.NO_STORE && !waitForStore)) {
                 List<String> lines = Files.readAllLines(log(node.name()));
                 throw ErrorCode.UNAVAILABLE.error("Cannot start " + node.name() + ". Its log, " + log(node.name())
                         + ", ends:\n"
@@ -171,15 +184,21 @@ public final class LocalCluster {
         }
     }
 
-    private static boolean answers(LocalNode node) throws IOException {
+    private static Health health(LocalNode node) throws IOException {
         HttpURLConnection probe =
                 (HttpURLConnection) URI.create(node.url() + "/health").toURL().openConnection(Proxy.NO_PROXY);
         probe.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
         probe.setReadTimeout(PROBE_TIMEOUT_MILLIS);
         try {
-            return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
+            if (probe.getResponseCode() == HttpURLConnection.HTTP_OK) {
+                return Health.READY;
+            }
+            InputStream error = Objects.requireNonNullElse(probe.getErrorStream(), InputStream.nullInputStream());
+            return new String(error.readAllBytes(), StandardCharsets.UTF_8).contains(StoreWait.WAITING)
+                    ? Health.NO_STORE
+                    : Health.STARTING;
         } catch (IOException notYet) {
-            return false;
+            return Health.STARTING;
         } finally {
             probe.disconnect();
         }

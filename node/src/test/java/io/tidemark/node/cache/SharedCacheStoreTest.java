@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
@@ -57,6 +58,7 @@ class SharedCacheStoreTest {
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
                         1 << 24,
+                        ErrorStyle.API,
                         new SimpleMeterRegistry()))
                 .limit(2)
                 .toList();

@@ -19,7 +19,8 @@ class FailuresTest {
     @Test
     void aRequestThatJettyCutsShortMayBeRepeated() throws Exception {
         Server jetty = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        jetty.setErrorHandler(Failures::reportRefused);
+        jetty.setErrorHandler(
+                (request, response, done) -> Failures.reportRefused(request, response, done, ErrorStyle.API));
         jetty.setHandler(new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) {

@@ -45,6 +45,7 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
             MEMORY_BUDGET,
+            ErrorStyle.API,
             new SimpleMeterRegistry());
     private final String url = "http://127.0.0.1:" + server.port();
 
@@ -221,6 +222,22 @@ class HttpServerTest {
             release.complete(true);
             server.drain();
             assertUnavailable(() -> transport.call(url, new byte[] {1, 2}, Duration.ofMinutes(1)));
+        }
+    }
+
+    @Test
+    void aCallOfAnotherVersionIsRefusedBeforeItIsDecoded() throws Exception {
+        HttpResponse<String> reply = post("/internal/v1/call", "ab");
+        assertError(reply, 503, "unavailable");
+        assertThat(reply.body()).contains("another version");
+    }
+
+    @Test
+    void aReplyOfAnotherVersionIsRefusedToo() {
+        server.serve(List.of(Route.json("POST", "/internal/v1/call", Lane.INTERNAL, _ -> "as 0.1.0 would")));
+        try (HttpTransport transport = new HttpTransport(Security.NONE)) {
+            assertThatThrownBy(() -> transport.call(url, new byte[1], Duration.ofMinutes(1)))
+                    .hasMessageContaining("another version");
         }
     }
 

@@ -85,7 +85,10 @@ public final class Machine {
             Server started = new Server(node, name, Cluster.IMPORTS);
             server = started;
             start = started::start;
-            shutdown = started::close;
+            shutdown = () -> {
+                started.handOver();
+                started.close();
+            };
             checkedInstant = 0;
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {

@@ -1,13 +1,17 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.core.ErrorCode;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.cert.CertificateException;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Turns the SDK's exceptions into ours, once its retries are spent. */
-final class S3Errors {
+public final class S3Errors {
     private S3Errors() {}
 
     /** Even a refusal is {@code unavailable}, because an earlier attempt of the same write may have landed. */
@@ -17,6 +21,27 @@ final class S3Errors {
         } catch (SdkException | UncheckedIOException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot " + verb + " " + object + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Whether the store was out of reach or overloaded, rather than refusing the credentials, the bucket or its certificate. */
+    public static boolean mayPass(Throwable failure) {
+        boolean fromSdk = false;
+        boolean unreachable = false;
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof SdkServiceException reply) {
+                return reply.isThrottlingException() || reply.statusCode() >= 500 || hasTimedOut(reply);
+            }
+            if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
+                return false;
+            }
+            fromSdk |= cause instanceof SdkException;
+            unreachable |= cause instanceof IOException;
+        }
+        return fromSdk && unreachable;
+    }
+
+    private static boolean hasTimedOut(SdkServiceException reply) {
+        return reply.statusCode() == 408 || (reply instanceof S3Exception s3 && hasCode(s3, "RequestTimeout"));
     }
 
     static boolean hasCode(S3Exception failure, String code) {

@@ -5,7 +5,7 @@ import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import org.pcollections.TreePMap;
 
-/** A server takes over as sequencer. The old one's jobs end with it, so their pins do too. */
+/** A server takes over as sequencer. The old one's jobs end with it, so their pins do too. An empty URL says that it has left. */
 public record Fenced(String url) implements Change {
     @Override
     public Verdict decide(TableState state) {
@@ -16,6 +16,8 @@ public record Fenced(String url) implements Change {
     public void apply(Draft draft) {
         draft.leader = new Leader(url, draft.instant);
         draft.pins = TreePMap.empty();
-        draft.note(Event.Kind.FENCE, url);
+        if (!url.isEmpty()) {
+            draft.note(Event.Kind.FENCE, url);
+        }
     }
 }
