@@ -20,8 +20,11 @@ public final class ReadCache {
     // Loads wait through the scheduler, not inside the cache's own locks.
     private final Map<Object, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
 
+    private final JobCache forJobs;
+
     public ReadCache(Scheduler scheduler, long budgetBytes) {
         this.scheduler = scheduler;
+        this.forJobs = new JobCache(scheduler);
         this.values = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(budgetBytes)
@@ -60,6 +63,11 @@ public final class ReadCache {
     public <T> @Nullable T ifPresent(Object key) {
         Weighed cached = values.getIfPresent(key);
         return cached == null ? null : (T) cached.value();
+    }
+
+    /** For values that are too large for the budget. */
+    public JobCache forJobs() {
+        return forJobs;
     }
 
     public long budgetBytes() {

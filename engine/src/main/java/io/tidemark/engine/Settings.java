@@ -16,7 +16,8 @@ import java.util.Map;
  * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times
  * @param segmentRows the most rows that a backfill puts into one run
  * @param smallRunRows runs below this size form the lowest merge tier
- * @param settleKeys the most keys that one round settles
+ * @param packParts how many parts' keys are copied into one object
+ * @param settleKeys with this many unsettled keys a round begins at once. It settles up to half as many again.
  * @param settleRowsPerKey settling goes through the record-key index if the table has this many rows for each key of the round
  * @param tailHeapKeys the most unsettled keys of a table that a server holds in its heap; the rest go to its disk
  * @param fileRows the most rows that compaction puts into one file
@@ -29,13 +30,14 @@ public record Settings(
         long taskRows,
         long segmentRows,
         long smallRunRows,
+        long packParts,
         long settleKeys,
         long settleRowsPerKey,
         long tailHeapKeys,
         long fileRows,
         long fileBytes) {
     public static final Settings DEFAULT = new Settings(
-            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 20_000_000, 400, 32_000_000, 1 << 19, 512 << 20);
+            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 256, 20_000_000, 400, 32_000_000, 1 << 19, 512 << 20);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -9,6 +9,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;
@@ -84,7 +85,8 @@ public final class TailScenario {
         RollingTail rolling = new RollingTail(loader, budget, scheduler);
         long start = System.nanoTime();
         for (int commit = 1; commit <= commits; commit++) {
-            rolling.covering(0, commit, (after, through) -> parts.subList((int) after, (int) through));
+            rolling.covering(
+                    0, commit, (after, through) -> KeyGroup.unpacked(parts.subList((int) after, (int) through)));
         }
         while (rolling.merging()) {
             scheduler.sleep(Duration.ofMillis(10));
@@ -102,8 +104,9 @@ public final class TailScenario {
 
     private Cost perCommit() {
         long start = System.nanoTime();
-        List<TailIndex> tails =
-                parts.stream().map(part -> loader.load(List.of(part))).toList();
+        List<TailIndex> tails = parts.stream()
+                .map(part -> loader.load(KeyGroup.unpacked(List.of(part))))
+                .toList();
         long bytes = tails.stream().mapToLong(TailIndex::memoryBytes).sum();
         return cost(bytes, nanosPerKey(start), PROBES / 512, key -> {
             long hash = KeyHash.of(key);

@@ -27,15 +27,24 @@ final class Cleanup {
         this.abandoned = new AbandonedFiles(term.scheduler());
     }
 
-    void round(Retention retention, long furthestHorizon, Effort effort) {
+    /** Objects that neither the state at an instant nor a later one names. */
+    record Doomed(long instant, List<String> locations) {}
+
+    /** All of a round but the deleting. */
+    Doomed mark(Retention retention, long furthestHorizon, Effort effort) {
         expire(retention, furthestHorizon, effort);
         indexes.purgeRuns(effort);
         List<String> incoming = list(term.state().paths().incoming());
         voidAbandoned(incoming, retention, effort);
-        sweep(incoming, effort);
+        return mark(term.confirmedState(), incoming);
     }
 
-    private void expire(Retention retention, long furthestHorizon, Effort effort) {
+    /** Any durable state will do, however old. Leaves out the files of Iceberg clients. */
+    Doomed markAsOf(TableState state) {
+        return mark(state, List.of());
+    }
+
+    void expire(Retention retention, long furthestHorizon, Effort effort) {
         TableState state = term.state();
         long now = term.scheduler().nowMillis();
         long oldEnough =
@@ -73,26 +82,30 @@ final class Cleanup {
                 .toList();
     }
 
-    private void sweep(List<String> incoming, Effort effort) {
-        TableState state = term.confirmedState();
+    private Doomed mark(TableState state, List<String> incoming) {
         Garbage garbage = new Garbage(state);
         Stream<String> listed = Stream.of(
                         state.paths().uploads(),
                         state.paths().work(),
                         state.paths().iceberg())
                 .flatMap(folder -> list(folder).stream());
-        List<String> doomed = Stream.concat(listed, incoming.stream())
-                .filter(garbage::includes)
-                .toList();
-        if (doomed.isEmpty()) {
+        return new Doomed(
+                state.instant(),
+                Stream.concat(listed, incoming.stream())
+                        .filter(garbage::includes)
+                        .toList());
+    }
+
+    void sweep(Doomed doomed, Effort effort) {
+        if (doomed.locations().isEmpty()) {
             return;
         }
         // A job that began earlier works on an earlier state, which may still name these objects.
         term.awaitCondition(
-                () -> term.state().pins().headMap(state.instant(), true).isEmpty());
+                () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            job.awaitAll(Groups.ofSize(doomed, OBJECTS_PER_TASK).stream()
+            job.awaitAll(Groups.ofSize(doomed.locations(), OBJECTS_PER_TASK).stream()
                     .map(group -> job.run(new DeleteObjects(group), tasks))
                     .toList());
         }

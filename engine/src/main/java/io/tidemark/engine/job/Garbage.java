@@ -8,6 +8,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.TailPack;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collection;
 import java.util.Objects;
@@ -37,9 +38,11 @@ public final class Garbage {
                 .map(KeysRef::slice);
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(Garbage::shards).map(Shard::slice);
-        return Stream.concat(
-                files.stream().map(file -> file.source().location()),
-                Stream.of(vectors, keys, entries).flatMap(slices -> slices.map(Slice::location)));
+        return Stream.of(
+                        files.stream().map(file -> file.source().location()),
+                        state.tail().packs().values().stream().map(TailPack::location),
+                        Stream.of(vectors, keys, entries).flatMap(slices -> slices.map(Slice::location)))
+                .flatMap(locations -> locations);
     }
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */

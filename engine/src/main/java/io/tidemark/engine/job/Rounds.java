@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Work that runs one round at a time, by itself or on request. */
 final class Rounds {
@@ -15,9 +16,10 @@ final class Rounds {
     private volatile long lastEndNanos;
     private volatile Duration lastLength = Duration.ZERO;
 
-    Rounds(Term term) {
+    /** @param idle the time since the last round of an earlier term */
+    Rounds(Term term, Duration idle) {
         this.term = term;
-        this.lastEndNanos = term.scheduler().nanoTime();
+        this.lastEndNanos = term.scheduler().nanoTime() - idle.toNanos();
     }
 
     boolean due(Duration interval) {
@@ -26,10 +28,17 @@ final class Rounds {
     }
 
     void run(Runnable round) {
+        call(() -> {
+            round.run();
+            return true;
+        });
+    }
+
+    <T> T call(Supplier<T> round) {
         term.awaitCondition(() -> running.compareAndSet(false, true));
         long startNanos = term.scheduler().nanoTime();
         try {
-            round.run();
+            return round.get();
         } finally {
             lastLength = Collections.min(List.of(term.scheduler().since(startNanos), Duration.ofMinutes(2)));
             lastEndNanos = term.scheduler().nanoTime();

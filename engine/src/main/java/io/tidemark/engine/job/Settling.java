@@ -4,11 +4,13 @@ import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.SettleFiles;
 import io.tidemark.engine.upkeep.Suspects;
+import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.timeline.change.Settled;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
 import java.util.Map;
@@ -21,47 +23,50 @@ final class Settling {
     /** Every task of a round names all its commits, and reads from each. */
     private static final int MOST_COMMITS = 20_000;
 
-    private final Term term;
+    /** A round that begins late takes more keys, because its cost is mostly that of passing over the table. */
+    private static final double MOST_KEYS_PER_USUAL = 1.5;
 
-    Settling(Term term) {
+    private final Term term;
+    private final Packing packing;
+
+    Settling(Term term, Packing packing) {
         this.term = term;
+        this.packing = packing;
     }
 
     /** Settles the commits up to the present, in as many rounds as their keys need. */
     void catchUp(Effort effort) {
         long goal = term.state().instant();
-        while (!term.state()
-                .tail()
-                .between(term.state().tail().settledThrough(), goal)
-                .isEmpty()) {
+        while (term.state().tail().unsettledBy(goal)) {
             round(effort);
         }
     }
 
-    private void round(Effort effort) {
+    /** Finishes the round that a takeover or a failure has cut short, or else makes a new one. */
+    void round(Effort effort) {
+        Tail tail = term.state().tail();
+        long through = tail.inRound() ? tail.begunThrough() : packing.closeRound(this::reach, effort);
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, effort.patience())) {
             TableState snapshot = job.snapshot();
-            long through = reach(snapshot);
             // A removed file is read only at instants before its removal.
             List<DataFile> files = snapshot.retainedFiles()
                     .filter(file -> !snapshot.tail()
                             .between(file.settledThrough(), Math.min(through, file.removedAt() - 1))
                             .isEmpty())
                     .toList();
-            List<TailCommit> commits = List.copyOf(snapshot.tail().between(0, through));
+            List<KeyGroup> keys = snapshot.tail().keysBetween(0, through);
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, commits).narrow(files);
+            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, keys).narrow(files);
             job.awaitAll(divide(files, suspects).stream()
                     .map(group -> job.run(
                                     new SettleFiles(
-                                            snapshot.schema(),
-                                            commits,
-                                            group,
-                                            among(group, suspects),
-                                            through,
-                                            job.output()),
+                                            snapshot.schema(), keys, group, among(group, suspects), job.output()),
                                     tasks)
-                            .thenCompose(vectors -> job.record(new VectorsGrown(job.pin(), vectors.byFile()))))
+                            .thenCompose(vectors -> job.record(new VectorsGrown(
+                                    job.pin(),
+                                    through,
+                                    group.stream().map(DataFile::id).toList(),
+                                    vectors.byFile()))))
                     .toList());
             job.await(job.record(new Settled(job.pin(), through)));
         }
@@ -85,17 +90,22 @@ final class Settling {
                 .collect(Collectors.toMap(id -> id, suspects::get, (first, second) -> first, TreeMap::new));
     }
 
-    /** As far as the workers' memory for keys allows, but at least one commit. */
-    private long reach(TableState snapshot) {
+    /** As far as the workers' memory for keys allows, but at least one commit. It never ends inside a pack. */
+    private long reach(TableState state) {
+        Tail tail = state.tail();
+        double mostKeys = MOST_KEYS_PER_USUAL * term.settings().settleKeys();
         long keys = 0;
         int commits = 0;
-        for (TailCommit commit : snapshot.tail().between(snapshot.tail().settledThrough(), snapshot.instant())) {
-            if (++commits > MOST_COMMITS
-                    || (keys > 0 && keys + commit.keyCount() > term.settings().settleKeys())) {
-                return commit.instant() - 1;
-            }
+        long lastEnd = tail.settledThrough();
+        for (TailCommit commit : tail.between(tail.settledThrough(), state.instant())) {
             keys += commit.keyCount();
+            if ((++commits > MOST_COMMITS || keys > mostKeys) && lastEnd > tail.settledThrough()) {
+                return lastEnd;
+            }
+            if (!tail.packGoesOnAfter(commit.instant())) {
+                lastEnd = commit.instant();
+            }
         }
-        return snapshot.instant();
+        return state.instant();
     }
 }

@@ -6,12 +6,12 @@ import io.tidemark.engine.task.FindSuspects;
 import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,19 +41,19 @@ final class SuspectSearch {
     private final Term term;
     private final Job job;
     private final TaskGroup group;
-    private final List<TailCommit> commits;
+    private final List<KeyGroup> tail;
 
-    SuspectSearch(Term term, Job job, TaskGroup group, List<TailCommit> commits) {
+    SuspectSearch(Term term, Job job, TaskGroup group, List<KeyGroup> tail) {
         this.term = term;
         this.job = job;
         this.group = group;
-        this.commits = commits;
+        this.tail = tail;
     }
 
     /** By file id, the only positions that need checking, which may be none. An absent file needs all checked. */
     Map<Long, int[]> narrow(List<DataFile> files) {
         Map<Long, int[]> narrowed = new TreeMap<>();
-        long keys = commits.stream().mapToLong(TailCommit::keyCount).sum();
+        long keys = KeyGroup.keyCount(tail);
         Index index = recordKeyIndex(job.snapshot()).orElse(null);
         if (index == null || keys == 0 || keys > MAX_KEYS) {
             return narrowed;
@@ -96,8 +96,7 @@ final class SuspectSearch {
     private List<CompletableFuture<Suspects>> start(Run run) {
         double entriesPerTask = (double) ENTRIES_PER_ROW * term.settings().taskRows();
         return Groups.packed(run.shards(), shard -> shard.entries() / entriesPerTask).stream()
-                .map(shards ->
-                        job.run(new FindSuspects(commits, new Run(run.fileIds(), run.fileRows(), shards)), group))
+                .map(shards -> job.run(new FindSuspects(tail, new Run(run.fileIds(), run.fileRows(), shards)), group))
                 .toList();
     }
 

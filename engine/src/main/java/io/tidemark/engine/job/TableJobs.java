@@ -1,10 +1,14 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.Settings;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
@@ -15,40 +19,50 @@ public final class TableJobs {
     private static final int TASKS_OF_A_HUGE_TABLE = 256;
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
+    /** No record says when cleanup last ran, so a term's first round comes after this share of the interval. */
+    private static final int FIRST_CLEAN_DIVISOR = 16;
+
     private final Term term;
+    private final Packing packing;
+    private final Settling settling;
     private final Compaction compaction;
     private final Cleanup cleanup;
     private final Checkpoints checkpoints;
     private final Rounds compactRounds;
+    private final Rounds expireRounds;
     private final Rounds cleanRounds;
+    private boolean compactionMayBeOwed = true;
+    /** The fence ended every earlier pin, so the garbage of the term's first state can go with no wait. */
+    private @Nullable TableState unswept;
 
+    /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
         this.term = term;
+        this.packing = new Packing(term);
+        this.settling = new Settling(term, packing);
         this.compaction = new Compaction(term);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
-        this.compactRounds = new Rounds(term);
-        this.cleanRounds = new Rounds(term);
+        this.compactRounds = new Rounds(term, sinceLastUpkeep());
+        Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
+        this.expireRounds = new Rounds(term, headStart);
+        this.cleanRounds = new Rounds(term, headStart);
+        this.unswept = term.state();
     }
 
     public void start() {
         String table = " table " + term.state().name();
-        term.lifetime().repeat("Settling and compacting" + table, TICK, () -> {
-            boolean tailIsLong = roundsIn(term.state().tail(), term.settings()) >= 1;
-            if (compactRounds.due(upkeepInterval()) || (tailIsLong && unsettled())) {
-                compact(Effort.BACKGROUND);
+        Lifetime lifetime = term.lifetime();
+        lifetime.repeat("Packing the keys of" + table, TICK, packing::keepUp);
+        lifetime.repeat("Settling and compacting" + table, TICK, this::settleAndCompactIfDue);
+        // Apart from the rest of cleanup, which may wait for a long job's pin.
+        lifetime.repeat("Moving the horizon of" + table, TICK, () -> {
+            if (expireRounds.due(cleanInterval())) {
+                expireRounds.run(() -> cleanup.expire(retention(), Long.MAX_VALUE, Effort.BACKGROUND));
             }
         });
-        term.lifetime().repeat("Cleaning" + table, TICK, () -> {
-            Retention retention = term.state().header().retention();
-            long millis = Math.min(
-                    term.settings().cleanMillis(),
-                    Math.max(SHORTEST_CLEAN_MILLIS, retention.instantSeconds() * 1000 / 2));
-            if (cleanRounds.due(Duration.ofMillis(millis))) {
-                clean(retention, Long.MAX_VALUE, Effort.BACKGROUND);
-            }
-        });
-        term.lifetime().repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
+        lifetime.repeat("Cleaning" + table, TICK, this::cleanIfDue);
+        lifetime.repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
     }
 
     /** How many full rounds of settling the tail holds, by its keys or by its commits. */
@@ -61,18 +75,77 @@ public final class TableJobs {
     /** Settles first, because compaction takes only settled files. */
     public void compact(Effort effort) {
         compactRounds.run(() -> {
-            new Settling(term).catchUp(effort);
+            settling.catchUp(effort);
             compaction.round(effort);
         });
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
-        cleanRounds.run(() -> {
-            cleanup.round(retention, furthestHorizon, effort);
-            if (effort != Effort.BACKGROUND) {
-                checkpoints.replaceLog();
+        cleanup.sweep(cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort)), effort);
+        if (effort != Effort.BACKGROUND) {
+            cleanRounds.run(checkpoints::replaceLog);
+        }
+    }
+
+    /** Settling and compaction take turns, also across takeovers, so that neither starves the other. */
+    private void settleAndCompactIfDue() {
+        Tail tail = term.state().tail();
+        boolean tailIsLong = roundsIn(tail, term.settings()) >= 1 && tail.unsettledBy(Long.MAX_VALUE);
+        if (!tail.inRound() && !tailIsLong && !compactRounds.due(upkeepInterval())) {
+            return;
+        }
+        compactRounds.run(() -> {
+            Tail now = term.state().tail();
+            boolean owed = compactionMayBeOwed && !now.inRound();
+            compactionMayBeOwed = false;
+            if (now.inRound() || now.unsettledBy(Long.MAX_VALUE)) {
+                if (owed) {
+                    compaction.round(Effort.BACKGROUND);
+                }
+                settling.round(Effort.BACKGROUND);
             }
+            compaction.round(Effort.BACKGROUND);
         });
+    }
+
+    private void cleanIfDue() {
+        if (!cleanRounds.due(cleanInterval())) {
+            return;
+        }
+        if (unswept instanceof TableState first) {
+            unswept = null;
+            cleanup.sweep(cleanRounds.call(() -> cleanup.markAsOf(first)), Effort.BACKGROUND);
+        } else {
+            clean(retention(), Long.MAX_VALUE, Effort.BACKGROUND);
+        }
+    }
+
+    private Retention retention() {
+        return term.state().header().retention();
+    }
+
+    private Duration cleanInterval() {
+        return Duration.ofMillis(Math.min(
+                term.settings().cleanMillis(),
+                Math.max(SHORTEST_CLEAN_MILLIS, retention().instantSeconds() * 1000 / 2)));
+    }
+
+    /** By the timeline's events, and only as far back as makes a round due. */
+    private Duration sinceLastUpkeep() {
+        TableState state = term.state();
+        Duration interval = upkeepInterval();
+        Duration age = Duration.ZERO;
+        for (Event event : state.history().descendingMap().values()) {
+            age = Duration.ofMillis(Math.max(0, term.scheduler().nowMillis() - event.timeMillis()));
+            if (age.compareTo(interval) >= 0) {
+                return interval;
+            }
+            if (event.kind() == Event.Kind.COMPACT
+                    || event.instant() <= state.tail().settledThrough()) {
+                break;
+            }
+        }
+        return age;
     }
 
     /** However few its keys, a round passes over the whole key column or index, so a huge table has fewer. */
@@ -80,10 +153,5 @@ public final class TableJobs {
         double size = (double) term.state().files().live().rows()
                 / (TASKS_OF_A_HUGE_TABLE * term.settings().taskRows());
         return Duration.ofMillis((long) (term.settings().upkeepMillis() * Math.max(1, size)));
-    }
-
-    private boolean unsettled() {
-        Tail tail = term.state().tail();
-        return !tail.between(tail.settledThrough(), Long.MAX_VALUE).isEmpty();
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.engine.live;
 
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.KeySource;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.vector.DeletionVector;
@@ -25,21 +26,27 @@ public final class Liveness {
     private final Readers readers;
     private final List<Column> keyColumns;
     private final TailIndex tail;
+    private final KeySource keys;
     private final TailSearch search;
     private final long lastWrite;
 
     /** {@code lastWrite} is the last commit of the tail that counts, or 0 if none does. */
     public Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, long lastWrite) {
+        this(readers, keyColumns, tail, readers.keySets(), lastWrite);
+    }
+
+    Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, KeySource keys, long lastWrite) {
         this.readers = readers;
         this.keyColumns = keyColumns;
         this.tail = tail;
-        this.search = new TailSearch(tail, lastWrite, readers.keySets(), readers.scheduler());
+        this.keys = keys;
+        this.search = new TailSearch(tail, lastWrite, keys, readers.scheduler());
         this.lastWrite = lastWrite;
     }
 
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
-        return rows > tail.keys() / 8 ? new Liveness(readers, keyColumns, tail.withFilter(), lastWrite) : this;
+        return rows > tail.keys() / 8 ? new Liveness(readers, keyColumns, tail.withFilter(), keys, lastWrite) : this;
     }
 
     public TailSearch search() {
@@ -65,7 +72,7 @@ public final class Liveness {
 
     /** Each file's stored vector, united with what the tail supersedes. Reads the key columns of unsettled files. */
     public List<DeletionVector> vectors(List<DataFile> files) {
-        List<DeletionVector> stored = readers.scheduler().map(files, PARALLEL_FILES, readers::vector);
+        List<DeletionVector> stored = readers.vectorsOf(files);
         List<DeletionVector> superseded = superseded(files, Map.of());
         return IntStream.range(0, files.size())
                 .mapToObj(i -> stored.get(i).union(superseded.get(i)))
@@ -135,13 +142,16 @@ public final class Liveness {
 
     private FileCheck checkAllRows(DataFile file) {
         FileCheck check = check(file);
-        if (unsettled(file)) {
-            readers.forEachKey(file, keyColumns, (position, bytes, start, end) -> {
-                check.offer(position, bytes, start, end);
-                if (check.pendingHits().size() > GROUP_ROWS) {
-                    confirm(List.of(check));
-                }
-            });
+        Readers.KeyVisitor offer = (position, bytes, start, end) -> {
+            check.offer(position, bytes, start, end);
+            if (check.pendingHits().size() > GROUP_ROWS) {
+                confirm(List.of(check));
+            }
+        };
+        // A file of a commit in the tail has exactly the keys of its part, in the same order.
+        if (unsettled(file)
+                && !keys.replay(file.addedAt(), file.part(), Readers.numbering(offer), readers.scheduler())) {
+            readers.forEachKey(file, keyColumns, offer);
         }
         return check;
     }

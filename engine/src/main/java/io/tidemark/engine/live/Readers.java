@@ -3,20 +3,21 @@ package io.tidemark.engine.live;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetReader;
-import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorReader;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
@@ -46,27 +47,35 @@ public record Readers(
         return stored == null ? DeletionVector.EMPTY : vectors.read(stored.slice());
     }
 
+    /** As {@link #vector} for each file, in few requests. */
+    public List<DeletionVector> vectorsOf(List<DataFile> files) {
+        List<Slice> slices = files.stream()
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .map(VectorRef::slice)
+                .toList();
+        Iterator<DeletionVector> stored = vectors.readAll(slices, scheduler).iterator();
+        return files.stream()
+                .map(file -> file.vector() == null ? DeletionVector.EMPTY : stored.next())
+                .toList();
+    }
+
     public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
+        parquet.open(file.source()).readKeys(columns, numbering(visitor));
+    }
+
+    /** Takes the batches of one file, in order. */
+    static Consumer<KeyBatch> numbering(KeyVisitor visitor) {
         int[] rowsBefore = {0};
-        parquet.open(file.source()).readKeys(columns, keys -> {
+        return keys -> {
             for (int i = 0; i < keys.count(); i++) {
                 visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
             }
             rowsBefore[0] += keys.count();
-        });
+        };
     }
 
     public TailLoader tailLoader() {
         return new TailLoader(keySets, scheduler);
-    }
-
-    public static List<PartKeys> partsOf(Collection<TailCommit> commits) {
-        List<PartKeys> parts = new ArrayList<>();
-        for (TailCommit commit : commits) {
-            for (int part = 0; part < commit.parts().size(); part++) {
-                parts.add(new PartKeys(commit.instant(), part, commit.parts().get(part)));
-            }
-        }
-        return parts;
     }
 }

@@ -1,44 +1,30 @@
 package io.tidemark.engine.read;
 
+import io.tidemark.engine.live.BulkTail;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.engine.live.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.tail.TailIndex;
+import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Fingerprints the indexed columns of some files, and finds their dead rows.
  *
- * @param tail the unsettled commits up to the instant
+ * @param tail the unsettled keys up to the instant
  */
 record FileSurvey(
-        List<Column> columns, List<Column> keyColumns, List<DataFile> files, List<TailCommit> tail, long instant)
+        List<Column> columns, List<Column> keyColumns, List<DataFile> files, List<KeyGroup> tail, long instant)
         implements Survey<FileSurvey.Found> {
     /** @param dead the positions in each file */
     record Found(Fingerprints fingerprints, List<int[]> dead) {}
 
-    private record TailKey(List<TailCommit> commits) {}
-
     @Override
     public Found take(Readers readers) {
-        // Every survey of a verification brings the same commits.
-        TailIndex index = readers.cache()
-                .get(
-                        new TailKey(tail),
-                        () -> readers.tailLoader().load(Readers.partsOf(tail)).withFilter(),
-                        TailIndex::memoryBytes);
-        return take(
-                readers,
-                new Liveness(
-                        readers,
-                        keyColumns,
-                        index,
-                        tail.isEmpty() ? 0 : tail.getLast().instant()));
+        return BulkTail.apply(readers, keyColumns, tail, liveness -> take(readers, liveness));
     }
 
     Found take(Readers readers, Liveness liveness) {

@@ -21,10 +21,7 @@ record TableView(Readers readers, Fanout fanout, TableState state, long instant,
         state.checkReadable(instant);
         Long lastCommit = state.tail().commits().floorKey(instant);
         long lastWrite = lastCommit == null ? 0 : lastCommit;
-        TailIndex tail = rolling.covering(
-                settledInstant(state),
-                lastWrite,
-                (after, through) -> Readers.partsOf(state.tail().between(after, through)));
+        TailIndex tail = rolling.covering(settledInstant(state), lastWrite, state.tail()::keysBetween);
         if (tail == null) {
             return null;
         }

@@ -3,9 +3,9 @@ package io.tidemark.engine.read;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +64,7 @@ final class Verifier {
     }
 
     private void readData(int atOnce) {
-        List<TailCommit> tail = List.copyOf(view.state().tail().between(0, view.instant()));
+        List<KeyGroup> tail = view.state().tail().keysBetween(0, view.instant());
         Liveness own = view.liveness()
                 .forRows(
                         workers == null

@@ -4,29 +4,33 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.live.Readers;
 import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.format.run.Run;
-import io.tidemark.timeline.state.TailCommit;
+import io.tidemark.format.sort.RecordSort;
+import io.tidemark.format.tail.KeyGroup;
+import io.tidemark.format.tail.PartKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Looks up the hashes of commits' keys in some shards of a record-key run with the hash layout. */
-public record FindSuspects(List<TailCommit> commits, Run run) implements Task<Suspects> {
-    private static final int PARALLEL_READS = 32;
+public record FindSuspects(List<KeyGroup> keys, Run run) implements Task<Suspects> {
+    private static final int PARALLEL_READS = 16;
 
-    private record HashesKey(TailCommit first, TailCommit last) {}
+    private record HashesKey(PartKeys first, PartKeys last) {}
 
     @Override
     public Suspects run(NodeContext node) {
         Readers readers = Readers.of(node);
-        // Every task of a round brings the same commits.
-        long[] hashes = node.cache()
-                .get(
-                        new HashesKey(commits.getFirst(), commits.getLast()),
-                        () -> sortedHashes(readers),
-                        all -> (long) all.length * Long.BYTES);
         Suspects.Builder suspects = new Suspects.Builder(run);
-        readers.runs().findHashes(run, hashes, suspects::add);
-        return suspects.build();
+        // Every task of a round brings the same keys.
+        return node.cache()
+                .forJobs()
+                .with(
+                        new HashesKey(keys.getFirst().first(), keys.getLast().last()),
+                        () -> sortedHashes(readers),
+                        hashes -> {
+                            readers.runs().findHashes(run, hashes, suspects::add);
+                            return suspects.build();
+                        });
     }
 
     @Override
@@ -35,16 +39,15 @@ public record FindSuspects(List<TailCommit> commits, Run run) implements Task<Su
     }
 
     private long[] sortedHashes(Readers readers) {
-        long[] all = new long
-                [Math.toIntExact(
-                        commits.stream().mapToLong(TailCommit::keyCount).sum())];
+        long[] all = new long[Math.toIntExact(KeyGroup.keyCount(keys))];
         AtomicInteger filled = new AtomicInteger();
-        readers.scheduler().map(Readers.partsOf(commits), PARALLEL_READS, part -> {
-            long[] hashes = readers.keySets().hashes(part.keys());
-            System.arraycopy(hashes, 0, all, filled.getAndAdd(hashes.length), hashes.length);
-            return part;
+        readers.scheduler().map(keys, PARALLEL_READS, group -> {
+            for (long[] hashes : readers.keySets().hashes(group, readers.scheduler())) {
+                System.arraycopy(hashes, 0, all, filled.getAndAdd(hashes.length), hashes.length);
+            }
+            return group;
         });
-        Arrays.sort(all);
+        new RecordSort().sort(all, 0, all.length, 0);
         int distinct = 0;
         for (long hash : all) {
             if (distinct == 0 || hash != all[distinct - 1]) {

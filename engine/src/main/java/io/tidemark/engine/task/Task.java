@@ -10,6 +10,7 @@ import io.tidemark.engine.NodeContext;
     @JsonSubTypes.Type(IndexFiles.class),
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(MergeRange.class),
+    @JsonSubTypes.Type(PackKeys.class),
     @JsonSubTypes.Type(FindSuspects.class),
     @JsonSubTypes.Type(SettleFiles.class),
     @JsonSubTypes.Type(CompactFiles.class),

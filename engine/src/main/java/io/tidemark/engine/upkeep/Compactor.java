@@ -2,6 +2,7 @@ package io.tidemark.engine.upkeep;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.live.Readers;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Schema;
@@ -20,8 +21,7 @@ public final class Compactor {
     private static final long READ_AHEAD_BYTES = 32 << 20;
 
     private static final int READ_AHEAD_FILES = 8;
-
-    private record Input(DeletionVector vector, Iterator<Object[]> rows) {}
+    private static final long MOST_BYTES_TO_READ_WHOLE = 2 << 20;
 
     private final NodeContext context;
     private final Readers readers;
@@ -37,13 +37,14 @@ public final class Compactor {
         if (inputs.isEmpty()) {
             return Optional.empty();
         }
+        Iterator<DeletionVector> vectors = readers.vectorsOf(inputs).iterator();
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
             for (int first = 0, end; first < inputs.size(); first = end) {
                 end = endOfReadAhead(inputs, first);
                 context.scheduler()
                         .map(inputs.subList(first, end), READ_AHEAD_FILES, file -> open(schema, file))
-                        .forEach(input -> copyLiveRows(input, writer));
+                        .forEach(rows -> copyLiveRows(rows, vectors.next(), writer));
             }
             ParquetSource written = writer.finish(location);
             upload.finish();
@@ -68,16 +69,20 @@ public final class Compactor {
         return end;
     }
 
-    private Input open(Schema schema, DataFile file) {
-        Iterator<Object[]> rows = readers.parquet().open(file.source()).rows(schema.columns());
+    private Iterator<Object[]> open(Schema schema, DataFile file) {
+        ParquetSource source = file.source();
+        ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
+                ? readers.parquet()
+                : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());
+        Iterator<Object[]> rows = parquet.open(source).rows(schema.columns());
         // Asking makes the reader fetch its first rows.
-        return new Input(readers.vector(file), rows.hasNext() ? rows : Collections.emptyIterator());
+        return rows.hasNext() ? rows : Collections.emptyIterator();
     }
 
-    private static void copyLiveRows(Input input, ParquetWriter writer) {
-        for (int position = 0; input.rows().hasNext(); position++) {
-            Object[] row = input.rows().next();
-            if (!input.vector().kills(position, Long.MAX_VALUE)) {
+    private static void copyLiveRows(Iterator<Object[]> rows, DeletionVector vector, ParquetWriter writer) {
+        for (int position = 0; rows.hasNext(); position++) {
+            Object[] row = rows.next();
+            if (!vector.kills(position, Long.MAX_VALUE)) {
                 writer.write(row);
             }
         }

@@ -53,7 +53,6 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailCommit;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,11 +167,13 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
 
     void settle() {
         long pin = apply(new PinTaken(Pin.Kind.SETTLE));
-        List<TailCommit> commits = List.copyOf(state.tail().commits().values());
+        List<DataFile> files = state.retainedFiles().toList();
         apply(new VectorsGrown(
                 pin,
+                pin,
+                files.stream().map(DataFile::id).toList(),
                 new Settler(context)
-                        .settle(schema, commits, state.retainedFiles().toList(), Map.of(), pin, this::newLocation)));
+                        .settle(schema, state.tail().keysBetween(0, pin), files, Map.of(), this::newLocation)));
         apply(new Settled(pin, pin));
         apply(new PinEnded(pin));
     }

@@ -1,8 +1,10 @@
 package io.tidemark.format.tail;
 
+import static io.tidemark.format.tail.KeyBlocks.blockOf;
+
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
-import io.tidemark.format.key.KeyBatch;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -10,29 +12,27 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads the hashes of a key set, and the real keys at chosen positions. */
-public final class KeySetReader {
+/** Reads the hashes of key sets, and the real keys at chosen positions. */
+public final class KeySetReader implements KeySource {
+    private static final Logger LOG = LoggerFactory.getLogger(KeySetReader.class);
     /** Blocks this close are read in one request. */
     private static final long MAX_GAP_BYTES = 256 << 10;
 
     private static final long MAX_READ_BYTES = 4 << 20;
-
+    /** A smaller key set is read whole, because lookups come back to it. */
     private static final long MAX_BYTES_TO_KEEP = 512 << 10;
 
-    private record BlocksKey(Slice slice) {}
+    private static final int PARALLEL_READS = 16;
 
-    /**
-     * @param starts where each block starts within the key set, and last where it ends
-     * @param all for a small key set, everything after its hashes: lookups and settling both come back to it
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Blocks(long[] starts, byte @Nullable [] all) {
-        long memoryBytes() {
-            return (long) starts.length * Long.BYTES + (all == null ? 0 : all.length);
-        }
-    }
+    private record BlocksKey(Slice slice) {}
 
     private final ObjectStore store;
     private final ReadCache cache;
@@ -44,9 +44,104 @@ public final class KeySetReader {
 
     /** The hash of each key, in row order. */
     public long[] hashes(KeysRef keys) {
-        ByteBuffer packed = KeySetFormat.HASHES.open(
+        return hashes(
+                keys,
                 read(keys, 0, KeySetFormat.hashesLength(keys.count())),
                 keys.slice().location());
+    }
+
+    /** The same for each part of a group. */
+    public List<long[]> hashes(KeyGroup group, Scheduler scheduler) {
+        List<PartKeys> parts = group.parts();
+        return fromPackOrParts(
+                group.pack(),
+                parts,
+                pack -> KeyPack.readHashes(pack, parts, store),
+                KeySetReader::hashes,
+                this::hashes,
+                scheduler);
+    }
+
+    @Override
+    public Map<PartKeys, List<byte[]>> keys(Map<PartKeys, int[]> positions, Scheduler scheduler) {
+        return scheduler
+                .map(
+                        List.copyOf(positions.entrySet()),
+                        PARALLEL_READS,
+                        wanted ->
+                                Map.entry(wanted.getKey(), keys(wanted.getKey().keys(), wanted.getValue())))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /** The keys at positions that never descend. */
+    public List<byte[]> keys(KeysRef keys, int[] positions) {
+        KeyBlocks blocks = cache.get(
+                new BlocksKey(keys.slice()),
+                () -> blocks(keys, keys.slice().length() <= MAX_BYTES_TO_KEEP),
+                KeyBlocks::memoryBytes);
+        if (blocks.whole()) {
+            return blocks.keys(positions);
+        }
+        List<byte[]> found = new ArrayList<>(positions.length);
+        while (found.size() < positions.length) {
+            int end = found.size();
+            long from = blocks.start(blockOf(positions[end]));
+            long to;
+            do {
+                to = blocks.start(blockOf(positions[end++]) + 1);
+            } while (end < positions.length && joins(blocks, blockOf(positions[end]), from, to));
+            byte[] bytes = read(keys, KeySetFormat.hashesLength(keys.count()) + from, to - from);
+            found.addAll(blocks.keys(Arrays.copyOfRange(positions, found.size(), end), bytes, from));
+        }
+        return found;
+    }
+
+    /** All the blocks of a group's parts, from one index up to another. */
+    List<KeyBlocks> blocks(KeyGroup group, int from, int to, Scheduler scheduler) {
+        return fromPackOrParts(
+                group.pack(),
+                group.parts().subList(from, to),
+                pack -> KeyPack.readKeys(pack, group.parts(), from, to, store),
+                KeyBlocks::new,
+                keys -> blocks(keys, true),
+                scheduler);
+    }
+
+    private interface Decoder<T> {
+        T decode(KeysRef keys, byte[] section, String location);
+    }
+
+    private static <T> List<T> fromPackOrParts(
+            @Nullable String pack,
+            List<PartKeys> parts,
+            Function<String, List<byte[]>> readSections,
+            Decoder<T> decoder,
+            Function<KeysRef, T> readOriginal,
+            Scheduler scheduler) {
+        if (pack != null) {
+            try {
+                List<byte[]> sections = readSections.apply(pack);
+                return IntStream.range(0, parts.size())
+                        .mapToObj(i -> decoder.decode(parts.get(i).keys(), sections.get(i), pack))
+                        .toList();
+            } catch (DamagedObjectException damage) {
+                LOG.warn("Reading the commits' own keys in place of their pack. {}", damage.getMessage());
+            }
+        }
+        return scheduler.map(parts, PARALLEL_READS, part -> readOriginal.apply(part.keys()));
+    }
+
+    private static boolean joins(KeyBlocks blocks, int block, long from, long to) {
+        long end = blocks.start(block + 1);
+        return end == to || (blocks.start(block) - to <= MAX_GAP_BYTES && end - from <= MAX_READ_BYTES);
+    }
+
+    private static long[] hashes(KeysRef keys, byte[] section, String location) {
+        ByteBuffer packed = KeySetFormat.HASHES.open(section, location);
+        if (section.length != KeySetFormat.hashesLength(keys.count())) {
+            throw tooShort(keys, location);
+        }
         long[] hashes = new long[keys.count()];
         for (int i = 0; i < hashes.length; i++) {
             hashes[i] = Integer.toUnsignedLong(packed.getInt()) | (packed.getShort() & 0xFFFFL) << Integer.SIZE;
@@ -54,89 +149,21 @@ public final class KeySetReader {
         return hashes;
     }
 
-    /** The keys at positions that never descend. */
-    public List<byte[]> keys(KeysRef keys, int[] positions) {
-        Blocks stored = cache.get(new BlocksKey(keys.slice()), () -> load(keys), Blocks::memoryBytes);
-        long[] starts = stored.starts();
-        int[] blocks =
-                Arrays.stream(positions).map(KeySetReader::blockOf).distinct().toArray();
-        List<byte[]> found = new ArrayList<>(positions.length);
-        if (stored.all() != null) {
-            for (int block : blocks) {
-                copyKeys(
-                        open(keys, starts, block, stored.all(), KeySetFormat.hashesLength(keys.count())),
-                        block,
-                        positions,
-                        found);
-            }
-            return found;
-        }
-        for (int first = 0, end; first < blocks.length; first = end) {
-            long from = starts[blocks[first]];
-            end = first + 1;
-            while (end < blocks.length
-                    && starts[blocks[end]] - starts[blocks[end - 1] + 1] <= MAX_GAP_BYTES
-                    && starts[blocks[end] + 1] - from <= MAX_READ_BYTES) {
-                end++;
-            }
-            byte[] bytes = read(keys, from, starts[blocks[end - 1] + 1] - from);
-            for (int i = first; i < end; i++) {
-                copyKeys(open(keys, starts, blocks[i], bytes, from), blocks[i], positions, found);
-            }
-        }
-        return found;
-    }
-
-    private static int blockOf(int position) {
-        return position / KeySetFormat.KEYS_PER_BLOCK;
-    }
-
-    private static void copyKeys(KeyBatch keys, int block, int[] positions, List<byte[]> found) {
-        while (found.size() < positions.length && blockOf(positions[found.size()]) == block) {
-            int i = positions[found.size()] % KeySetFormat.KEYS_PER_BLOCK;
-            found.add(Arrays.copyOfRange(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]));
-        }
-    }
-
-    /** Opens a block within bytes that were read from offset {@code from}. */
-    private static KeyBatch open(KeysRef keys, long[] starts, int block, byte[] bytes, long from) {
-        return open(
-                keys, block, Arrays.copyOfRange(bytes, (int) (starts[block] - from), (int) (starts[block + 1] - from)));
-    }
-
-    private static KeyBatch open(KeysRef keys, int block, byte[] sealed) {
-        int count = Math.min(KeySetFormat.KEYS_PER_BLOCK, keys.count() - block * KeySetFormat.KEYS_PER_BLOCK);
-        return KeySetFormat.openBlock(sealed, count, keys.slice().location());
-    }
-
-    private Blocks load(KeysRef keys) {
+    private KeyBlocks blocks(KeysRef keys, boolean whole) {
         long offset = KeySetFormat.hashesLength(keys.count());
-        int length = (int) KeySetFormat.directoryLength(keys.count());
-        boolean small = keys.slice().length() <= MAX_BYTES_TO_KEEP;
-        byte[] bytes = read(keys, offset, small ? Math.max(length, keys.slice().length() - offset) : length);
-        ByteBuffer ends = KeySetFormat.DIRECTORY.open(
-                Arrays.copyOf(bytes, length), keys.slice().location());
-        long[] starts = new long[KeySetFormat.blocks(keys.count()) + 1];
-        starts[0] = offset + length;
-        for (int i = 1; i < starts.length; i++) {
-            starts[i] = starts[0] + ends.getLong();
-            if (starts[i] <= starts[i - 1] || starts[i] > keys.slice().length()) {
-                throw new DamagedObjectException(keys.slice().location(), "its blocks of keys are out of order");
-            }
-            if (small) {
-                // Damage must not be cached, or it would outlast a repair.
-                KeySetFormat.checkBlock(
-                        Arrays.copyOfRange(bytes, (int) (starts[i - 1] - offset), (int) (starts[i] - offset)),
-                        keys.slice().location());
-            }
-        }
-        return new Blocks(starts, small ? bytes : null);
+        long length = Math.max(
+                KeySetFormat.directoryLength(keys.count()), whole ? keys.slice().length() - offset : 0);
+        return new KeyBlocks(keys, read(keys, offset, length), keys.slice().location());
     }
 
     private byte[] read(KeysRef keys, long offset, long length) {
         if (length > keys.slice().length() - offset) {
-            throw new DamagedObjectException(keys.slice().location(), "it is too short for " + keys.count() + " keys");
+            throw tooShort(keys, keys.slice().location());
         }
         return store.read(keys.slice().slice(offset, length));
+    }
+
+    private static DamagedObjectException tooShort(KeysRef keys, String location) {
+        return new DamagedObjectException(location, "it is too short for " + keys.count() + " keys");
     }
 }

@@ -27,9 +27,9 @@ public final class RollingTail {
 
     private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
 
-    /** The parts of the commits in {@code (after, through]}, in write order. */
+    /** The keys of the commits in {@code (after, through]}, in write order. */
     public interface Commits {
-        List<PartKeys> between(long after, long through);
+        List<KeyGroup> between(long after, long through);
     }
 
     private record Held(TailIndex tail, long after, long through) {}
@@ -115,10 +115,10 @@ public final class RollingTail {
         if (had >= through) {
             return;
         }
-        List<PartKeys> parts = commits.between(Math.max(had, settled), through);
+        List<KeyGroup> groups = commits.between(Math.max(had, settled), through);
         AtomicLong built = new AtomicLong();
         List<TailSegment> added = loader.segments(
-                parts,
+                groups,
                 segment -> budget.shouldSpill(built.addAndGet(segment.size())) ? budget.spill(segment) : segment);
         held.updateAndGet(now -> {
             List<TailSegment> segments =

@@ -10,6 +10,13 @@ public final class TailLoader {
     private static final int PARALLEL_SEGMENTS = 4;
     private static final int PARALLEL_READS = 96;
 
+    /** One read, and for each of its parts the keys that go into a segment. */
+    private record Read(KeyGroup group, List<TailSegment.Span> spans) {
+        int keys() {
+            return spans.stream().mapToInt(TailSegment.Span::count).sum();
+        }
+    }
+
     private final KeySetReader keySets;
     private final Scheduler scheduler;
 
@@ -18,40 +25,58 @@ public final class TailLoader {
         this.scheduler = scheduler;
     }
 
-    /** Parts must be in write order. */
-    public TailIndex load(List<PartKeys> parts) {
-        return new TailIndex(segments(parts, segment -> segment), null);
+    /** Groups must be in write order. */
+    public TailIndex load(List<KeyGroup> groups) {
+        return new TailIndex(segments(groups, segment -> segment), null);
     }
 
     /** Each segment passes through {@code place} as soon as it is built. */
-    List<TailSegment> segments(List<PartKeys> parts, UnaryOperator<TailSegment> place) {
-        List<List<TailSegment.Span>> groups = group(parts);
-        int readsPerSegment = PARALLEL_READS / Math.max(1, Math.min(PARALLEL_SEGMENTS, groups.size()));
-        return scheduler.map(
-                groups,
-                PARALLEL_SEGMENTS,
-                spans -> place.apply(TailSegment.of(
-                        spans,
-                        scheduler.map(
-                                spans,
-                                readsPerSegment,
-                                span -> keySets.hashes(span.part().keys())))));
+    List<TailSegment> segments(List<KeyGroup> groups, UnaryOperator<TailSegment> place) {
+        List<List<Read>> segments = divide(groups);
+        int readsPerSegment = PARALLEL_READS / Math.max(1, Math.min(PARALLEL_SEGMENTS, segments.size()));
+        return scheduler.map(segments, PARALLEL_SEGMENTS, reads -> place.apply(build(reads, readsPerSegment)));
     }
 
-    private static List<List<TailSegment.Span>> group(List<PartKeys> parts) {
-        List<List<TailSegment.Span>> groups = new ArrayList<>();
+    private TailSegment build(List<Read> reads, int parallelism) {
+        return TailSegment.of(
+                reads.stream().flatMap(read -> read.spans().stream()).toList(),
+                scheduler.map(reads, parallelism, read -> keySets.hashes(read.group(), scheduler)).stream()
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private static List<List<Read>> divide(List<KeyGroup> groups) {
+        List<List<Read>> segments = new ArrayList<>();
         int room = 0;
-        for (PartKeys part : parts) {
-            for (int start = 0; start < part.keys().count(); start += TailSegment.MAX_KEYS) {
-                int count = Math.min(TailSegment.MAX_KEYS, part.keys().count() - start);
-                if (count > room) {
-                    groups.add(new ArrayList<>());
+        for (KeyGroup group : groups) {
+            for (Read read : reads(group)) {
+                if (read.keys() > room) {
+                    segments.add(new ArrayList<>());
                     room = TailSegment.MAX_KEYS;
                 }
-                groups.get(groups.size() - 1).add(new TailSegment.Span(part, start, count));
-                room -= count;
+                segments.get(segments.size() - 1).add(read);
+                room -= read.keys();
             }
         }
-        return groups;
+        return segments;
+    }
+
+    /** A pack fits one segment, but a single part may need several. */
+    private static List<Read> reads(KeyGroup group) {
+        if (group.pack() != null) {
+            return List.of(new Read(
+                    group,
+                    group.parts().stream()
+                            .map(part ->
+                                    new TailSegment.Span(part, 0, part.keys().count()))
+                            .toList()));
+        }
+        List<Read> reads = new ArrayList<>();
+        int keys = group.first().keys().count();
+        for (int start = 0; start < keys; start += TailSegment.MAX_KEYS) {
+            int count = Math.min(TailSegment.MAX_KEYS, keys - start);
+            reads.add(new Read(group, List.of(new TailSegment.Span(group.first(), start, count))));
+        }
+        return reads;
     }
 }

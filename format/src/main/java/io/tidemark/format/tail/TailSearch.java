@@ -5,24 +5,24 @@ import io.tidemark.format.key.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the writes of real keys up to one instant: first by hash in memory, then confirmed in bulk from key sets. */
 public final class TailSearch {
-    private static final int PARALLEL_READS = 16;
-
     private final TailIndex tail;
     private final WriteOrder through;
-    private final KeySetReader keySets;
+    private final KeySource keys;
     private final Scheduler scheduler;
 
-    public TailSearch(TailIndex tail, long through, KeySetReader keySets, Scheduler scheduler) {
+    public TailSearch(TailIndex tail, long through, KeySource keys, Scheduler scheduler) {
         this.tail = tail;
         this.through = WriteOrder.endOf(through);
-        this.keySets = keySets;
+        this.keys = keys;
         this.scheduler = scheduler;
     }
 
@@ -43,7 +43,7 @@ public final class TailSearch {
     public void confirm(List<TailHit> hits) {
         List<TailHit> open = hits;
         while (!open.isEmpty()) {
-            scheduler.map(byPart(open), PARALLEL_READS, this::compareKeys);
+            compareKeys(open);
             List<TailHit> collided = new ArrayList<>();
             for (TailHit hit : open) {
                 TailEntry next = hit.confirmed ? null : nextCandidate(hit);
@@ -56,23 +56,22 @@ public final class TailSearch {
         }
     }
 
-    private static List<List<TailHit>> byPart(List<TailHit> hits) {
-        Map<PartKeys, List<TailHit>> groups = new LinkedHashMap<>();
+    private void compareKeys(List<TailHit> hits) {
+        Map<PartKeys, List<TailHit>> byPart = new LinkedHashMap<>();
         for (TailHit hit : hits) {
-            groups.computeIfAbsent(hit.entry.part(), part -> new ArrayList<>()).add(hit);
+            byPart.computeIfAbsent(hit.entry.part(), part -> new ArrayList<>()).add(hit);
         }
-        return new ArrayList<>(groups.values());
-    }
-
-    private List<TailHit> compareKeys(List<TailHit> ofOnePart) {
-        ofOnePart.sort(Comparator.comparingInt(hit -> hit.entry.position()));
-        List<byte[]> real = keySets.keys(
-                ofOnePart.get(0).entry.part().keys(),
-                ofOnePart.stream().mapToInt(hit -> hit.entry.position()).toArray());
-        for (int i = 0; i < real.size(); i++) {
-            ofOnePart.get(i).confirmed = Arrays.equals(real.get(i), ofOnePart.get(i).key);
-        }
-        return ofOnePart;
+        Map<PartKeys, int[]> positions = new LinkedHashMap<>();
+        byPart.forEach((part, ofPart) -> {
+            ofPart.sort(Comparator.comparingInt(hit -> hit.entry.position()));
+            positions.put(
+                    part, ofPart.stream().mapToInt(hit -> hit.entry.position()).toArray());
+        });
+        Map<PartKeys, List<byte[]>> real = keys.keys(positions, scheduler);
+        byPart.forEach((part, ofPart) -> {
+            Iterator<byte[]> written = Objects.requireNonNull(real.get(part)).iterator();
+            ofPart.forEach(hit -> hit.confirmed = Arrays.equals(written.next(), hit.key));
+        });
     }
 
     private @Nullable TailEntry nextCandidate(TailHit hit) {

@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.sort.RecordSort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class TailSegment {
                 entries[ordinal] = prefix(partHashes[span.firstPosition() + k]) | ordinal;
             }
         }
-        Arrays.sort(entries);
+        new RecordSort().sort(entries, 0, entries.length, ORDINAL_BITS);
         return new TailSegment(spans, new HeapEntries(entries));
     }
 

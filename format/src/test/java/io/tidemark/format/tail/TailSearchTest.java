@@ -134,7 +134,7 @@ class TailSearchTest {
         write(1, 0, List.of(pair.get(0), pair.get(1)));
         write(2, 0, List.of(pair.get(1), pair.get(1)));
         write(3, 0, List.of(pair.get(0)));
-        TailIndex tail = loader.load(parts);
+        TailIndex tail = loader.load(KeyGroup.unpacked(parts));
         for (String key : pair) {
             for (long after = 0; after <= 3; after++) {
                 for (long through = 1; through <= 3; through++) {
@@ -151,7 +151,7 @@ class TailSearchTest {
             builder.add(new KeyBatch(
                     ByteBuffer.allocate(4).putInt(i % TailSegment.MAX_KEYS).array(), new int[] {0, 4}, 1));
         }
-        TailIndex tail = loader.load(List.of(new PartKeys(1, 0, put("big", builder))));
+        TailIndex tail = loader.load(KeyGroup.unpacked(List.of(new PartKeys(1, 0, put("big", builder)))));
         TailEntry again = tail.first(KeyHash.of(new byte[] {0, 0, 0, 5}), new WriteOrder(1, 0, 5), WriteOrder.endOf(1));
         assertThat(again.position()).isEqualTo(TailSegment.MAX_KEYS + 5);
     }
@@ -174,19 +174,73 @@ class TailSearchTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1 << 30})
+    void aPackAloneGivesTheSameWrites(long budgetBytes) {
+        Random random = new Random(2);
+        for (long instant = 1; instant <= 100; instant++) {
+            write(
+                    instant,
+                    0,
+                    IntStream.range(0, 600).mapToObj(i -> randomKey(random)).toList());
+        }
+        KeyPack.write(parts.subList(1, 99), "pack", store, scheduler);
+        List<KeyGroup> groups = new ArrayList<>(between(0, 1));
+        groups.add(new KeyGroup(parts.subList(1, 99), "pack"));
+        groups.addAll(between(99, 100));
+        store.delete(parts.subList(1, 99).stream()
+                .map(part -> part.keys().slice().location())
+                .toList());
+
+        TailIndex tail = loader.load(groups);
+        PackedKeys packed = new PackedKeys(groups, budgetBytes, keySets, scheduler);
+
+        for (int probe = 0; probe < 300; probe++) {
+            check(tail, packed, randomKey(random), WriteOrder.endOf(random.nextInt(100)), 100);
+        }
+        List<Integer> batches = new ArrayList<>();
+        assertThat(packed.replay(1, 0, keys -> batches.add(keys.count()), scheduler))
+                .isFalse();
+        assertThat(packed.replay(2, 0, keys -> batches.add(keys.count()), scheduler))
+                .isEqualTo(budgetBytes > 0);
+        assertThat(batches).isEqualTo(budgetBytes > 0 ? List.of(256, 256, 88) : List.of());
+    }
+
+    @Test
+    void theCommitsOwnKeysStandInForAPackWithAnyByteChangedOrMissing() {
+        write(1, 0, List.of("a", "b"));
+        write(2, 0, List.of("b", "a", "c"));
+        KeyPack.write(parts, "pack", store, scheduler);
+        byte[] whole = store.get("pack");
+        for (int i = 0; i < whole.length; i++) {
+            byte[] changed = whole.clone();
+            changed[i] ^= 4;
+            store.put("changed-" + i, changed);
+            store.put("cut-" + i, Arrays.copyOf(whole, i));
+            for (String pack : List.of("changed-" + i, "cut-" + i, "missing")) {
+                List<KeyGroup> groups = List.of(new KeyGroup(parts, pack));
+                check(loader.load(groups), new PackedKeys(groups, 0, keySets, scheduler), "a", WriteOrder.endOf(0), 2);
+            }
+        }
+    }
+
     private RollingTail rolling(long heapKeys, Scratch scratch) {
         return new RollingTail(loader, new TailBudget(heapKeys, scratch, scheduler), scheduler);
     }
 
-    private List<PartKeys> between(long after, long through) {
-        return parts.stream()
+    private List<KeyGroup> between(long after, long through) {
+        return KeyGroup.unpacked(parts.stream()
                 .filter(part -> part.instant() > after && part.instant() <= through)
-                .toList();
+                .toList());
     }
 
     private void check(TailIndex tail, String text, WriteOrder after, long through) {
+        check(tail, keySets, text, after, through);
+    }
+
+    private void check(TailIndex tail, KeySource keys, String text, WriteOrder after, long through) {
         byte[] key = text.getBytes(UTF_8);
-        TailSearch search = new TailSearch(tail, through, keySets, scheduler);
+        TailSearch search = new TailSearch(tail, through, keys, scheduler);
         List<WriteOrder> expected = model.getOrDefault(text, new TreeSet<>()).tailSet(after, false).stream()
                 .filter(write -> write.instant() <= through)
                 .toList();

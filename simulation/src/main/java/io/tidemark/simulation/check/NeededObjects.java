@@ -30,6 +30,7 @@ final class NeededObjects {
         for (TailCommit commit : state.tail().commits().values()) {
             commit.parts().forEach(keys -> needed.add(keys.slice().location()));
         }
+        state.tail().packs().values().forEach(pack -> needed.add(pack.location()));
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

@@ -16,6 +16,7 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.KeysPacked;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RunDiscarded;
@@ -42,6 +43,7 @@ final class RecordPaths {
         switch (change) {
             case Fenced _ -> {
                 world.reachIf(before.leader().epoch() > 0, RarePath.TAKEOVER);
+                world.reachIf(before.tail().inRound(), RarePath.TAKEOVER_DURING_SETTLING);
                 world.reachIf(
                         backfills(before).anyMatch(index -> index.backfill().rowsSorted() > 0),
                         RarePath.TAKEOVER_DURING_A_BACKFILL);
@@ -69,6 +71,7 @@ final class RecordPaths {
             }
             case RunsMerged _ -> world.reach(RarePath.RUNS_MERGED);
             case RunDiscarded _ -> world.reach(RarePath.RUN_DISCARDED);
+            case KeysPacked _ -> world.reach(RarePath.KEYS_PACKED);
             case VectorsGrown grown ->
                 grown.vectors().keySet().stream()
                         .map(before::file)

@@ -140,7 +140,7 @@ final class Mutations {
                     "hash-delete",
                     "A hash hit is confirmed before its row is deleted",
                     "Let any write with the same hash supersede a row",
-                    new Edit("TailSearch", "Arrays.equals(real.get(i), ofOnePart.get(i).key)", "true")),
+                    new Edit("TailSearch", "Arrays.equals(written.next(), hit.key)", "true")),
             new Mutation(
                     "backfill-retained",
                     "The backfill indexes files that only older instants need",
@@ -168,7 +168,7 @@ final class Mutations {
                     "pinned-inputs",
                     "A pin holds what its job reads",
                     "Delete without waiting for earlier jobs",
-                    new Edit("Cleanup", "term.state().pins().headMap(state.instant(), true).isEmpty()", "true")),
+                    new Edit("Cleanup", "term.state().pins().headMap(doomed.instant(), true).isEmpty()", "true")),
             new Mutation(
                     "pinned-outputs",
                     "A pin holds what its job writes",

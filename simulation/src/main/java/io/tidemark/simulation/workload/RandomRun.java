@@ -45,6 +45,7 @@ public final class RandomRun {
         values.put("task_rows", dice.among("8", "32", "256"));
         values.put("segment_rows", dice.among("16", "64", "100000"));
         values.put("small_run_rows", dice.among("2", "16", "64"));
+        values.put("pack_parts", dice.among("2", "4", "16", "256"));
         values.put("settle_keys", dice.among("6", "30", "100000"));
         values.put("settle_rows_per_key", dice.among("1", "1", "1000"));
         values.put("tail_heap_keys", dice.among("1", "12", "100000"));

@@ -18,6 +18,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Committed.class, name = "committed"),
     @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),
     @JsonSubTypes.Type(value = PinEnded.class, name = "pin-ended"),
+    @JsonSubTypes.Type(value = KeysPacked.class, name = "keys-packed"),
     @JsonSubTypes.Type(value = VectorsGrown.class, name = "vectors-grown"),
     @JsonSubTypes.Type(value = Settled.class, name = "settled"),
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),

@@ -3,14 +3,27 @@ package io.tidemark.timeline.change;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** Some of a settling round's vectors, by file id. They hold only true deaths, so they can apply before the round ends. */
-public record VectorsGrown(long pin, Map<Long, VectorRef> vectors) implements Change {
+/**
+ * The outcome of one task of a settling round. It stands whether or not the round ends, so a takeover costs only the
+ * tasks that were running.
+ *
+ * @param files the ids of the files that are now settled through {@code through}
+ * @param vectors by file id, those of their vectors that grew
+ */
+public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, VectorRef> vectors) implements Change {
+    public VectorsGrown {
+        // A batch of version 1 has only the vectors.
+        files = Objects.requireNonNullElse(files, List.of());
+    }
+
     @Override
     public Verdict decide(TableState state) {
         Checks.pin(state, pin);
-        return Verdict.recordIf(!vectors.isEmpty(), state);
+        return Verdict.RECORD;
     }
 
     @Override
@@ -23,5 +36,12 @@ public record VectorsGrown(long pin, Map<Long, VectorRef> vectors) implements Ch
                         file.withVector(vector.since(old == null ? draft.timeMillis : old.sinceMillis())));
             }
         });
+        for (long id : files) {
+            DataFile file = draft.files.byId().get(id);
+            if (file != null && file.settledThrough() < through) {
+                draft.files = draft.files.replace(file.withSettledThrough(through));
+            }
+        }
+        draft.tail = draft.tail.begun(through);
     }
 }

@@ -25,7 +25,7 @@ import org.pcollections.TreePMap;
  *
  * <pre>
  * checkpoint = whole | sliced
- * whole      = a {@link StoredForm} "TMCP", version 1, of a {@link Head}
+ * whole      = a {@link StoredForm} "TMCP", version 1 or 3, of a {@link Head}
  * sliced     = an {@link Envelope} "TMCP", version 2, around: part(whole, with the lists empty) part(slice)*
  * slice      = a {@link StoredForm} "TMCS", version 1, of a {@link Slice}
  * part(x)    = length:u32le x
@@ -36,7 +36,7 @@ import org.pcollections.TreePMap;
 record CheckpointForm(int sliceEntries) {
     static final CheckpointForm DEFAULT = new CheckpointForm(20_000);
 
-    private static final StoredForm<Head> WHOLE = new StoredForm<>(new Envelope("TMCP", 1), Head.class);
+    private static final StoredForm<Head> WHOLE = new StoredForm<>(new Envelope("TMCP", 3), Head.class);
     private static final Envelope SLICED = new Envelope("TMCP", 2);
     private static final StoredForm<Slice> SLICE = new StoredForm<>(new Envelope("TMCS", 1), Slice.class);
     private static final int PARALLEL_SLICES = 8;
@@ -71,7 +71,7 @@ record CheckpointForm(int sliceEntries) {
                             state.horizon(),
                             state.leader(),
                             new FileSet(files, set.nextId(), set.live(), set.stored()),
-                            new Tail(tail, keys.keyCount(), keys.settledThrough(), keys.settledFileIds()),
+                            keys.withCommits(tail, keys.keyCount()),
                             state.indexes(),
                             state.pins(),
                             state.ledger(),
@@ -102,7 +102,7 @@ record CheckpointForm(int sliceEntries) {
     }
 
     static Head decode(byte[] sealed, String location, Scheduler scheduler) {
-        if (!Envelope.versionOf(sealed, WHOLE.envelope(), SLICED).equals(SLICED)) {
+        if (!Envelope.versionOf(sealed, SLICED, WHOLE.envelope()).equals(SLICED)) {
             return WHOLE.decode(sealed, location);
         }
         ByteBuffer body = SLICED.open(sealed, location);

@@ -32,8 +32,10 @@ record StoredForm<T>(Envelope envelope, Class<T> type) {
     }
 
     T decode(byte[] sealed, String location) {
+        // Later versions only add to what version 1 can hold.
+        Envelope used = Envelope.versionOf(sealed, new Envelope(envelope.magic(), 1), envelope);
         InputStream body = new ByteArrayInputStream(
-                sealed, Envelope.HEADER_BYTES, envelope.open(sealed, location).remaining());
+                sealed, Envelope.HEADER_BYTES, used.open(sealed, location).remaining());
         try (InputStream plain = new ZstdInputStreamNoFinalizer(body, RecyclingBufferPool.INSTANCE)) {
             return Smile.MAPPER.readValue(plain, type);
         } catch (IOException e) {

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * one is still the highest.
  */
 public final class TableLog {
-    private static final StoredForm<Batch> BATCH = new StoredForm<>(new Envelope("TMLG", 1), Batch.class);
+    private static final StoredForm<Batch> BATCH = new StoredForm<>(new Envelope("TMLG", 2), Batch.class);
     private static final StoredForm<Boundary> BOUNDARY = new StoredForm<>(new Envelope("TMBD", 1), Boundary.class);
     private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
     private static final int NUMBER_DIGITS = 16;

@@ -39,7 +39,7 @@ public record DataFile(
         return new DataFile(id, source, addedAt, part, removedAt, settledThrough, grown);
     }
 
-    DataFile withSettledThrough(long instant) {
+    public DataFile withSettledThrough(long instant) {
         return new DataFile(id, source, addedAt, part, removedAt, instant, vector);
     }
 }

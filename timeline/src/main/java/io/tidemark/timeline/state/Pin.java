@@ -14,6 +14,7 @@ public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
         COMPACT,
         INDEX,
         CLEAN,
-        READ
+        READ,
+        PACK
     }
 }

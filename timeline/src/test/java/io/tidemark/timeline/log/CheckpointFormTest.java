@@ -23,7 +23,7 @@ class CheckpointFormTest {
 
     /** The history is the longest list, with 12 events. */
     @ParameterizedTest
-    @CsvSource({"1, 2", "5, 2", "10, 2", "11, 2", "12, 1", "1000, 1"})
+    @CsvSource({"1, 2", "5, 2", "10, 2", "11, 2", "12, 3", "1000, 3"})
     void anySizeOfSliceKeepsTheWholeState(int sliceEntries, byte version) {
         byte[] bytes = new CheckpointForm(sliceEntries).encode(head());
 

@@ -1,0 +1,41 @@
+package io.tidemark.engine.live;
+
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.KeyGroup;
+import io.tidemark.format.tail.KeySource;
+import io.tidemark.format.tail.PackedKeys;
+import io.tidemark.format.tail.PartKeys;
+import io.tidemark.format.tail.TailIndex;
+import java.util.List;
+import java.util.function.Function;
+
+/** A stretch of the tail, loaded for checking whole files. The tasks that a worker gets of one job share it. */
+public record BulkTail(TailIndex index, KeySource keys) {
+    /** With a worker's default cache, a quarter of its heap. */
+    private static final int KEY_BYTES_PER_CACHE_BYTE = 2;
+
+    /** Commits are immutable and a stretch has consecutive ones, so these name them all. */
+    private record Stretch(PartKeys first, PartKeys last) {}
+
+    /** Does some work with the rule for live rows that these keys make. */
+    public static <R> R apply(
+            Readers readers, List<Column> keyColumns, List<KeyGroup> groups, Function<Liveness, R> work) {
+        if (groups.isEmpty()) {
+            return work.apply(new Liveness(readers, keyColumns, TailIndex.EMPTY, 0));
+        }
+        PartKeys last = groups.getLast().last();
+        return readers.cache()
+                .forJobs()
+                .with(
+                        new Stretch(groups.getFirst().first(), last),
+                        () -> load(readers, groups),
+                        tail -> work.apply(new Liveness(readers, keyColumns, tail.index, tail.keys, last.instant())));
+    }
+
+    private static BulkTail load(Readers readers, List<KeyGroup> groups) {
+        long budgetBytes = KEY_BYTES_PER_CACHE_BYTE * readers.cache().budgetBytes();
+        return new BulkTail(
+                readers.tailLoader().load(groups).withFilter(),
+                new PackedKeys(groups, budgetBytes, readers.keySets(), readers.scheduler()));
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.format.tail;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.KeyBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The tail's real keys for work on whole files, whose hits lie in nearly every commit. It reads packs in large chunks,
+ * and keeps as many as its budget allows.
+ */
+public final class PackedKeys implements KeySource {
+    private static final long CHUNK_BYTES = 8 << 20;
+    private static final int PARALLEL_CHUNKS = 4;
+
+    /** Consecutive parts of one pack. It is its own cache key. */
+    private static final class Chunk {
+        final KeyGroup group;
+        final int from;
+        final int to;
+        final boolean kept;
+
+        Chunk(KeyGroup group, int from, int to, boolean kept) {
+            this.group = group;
+            this.from = from;
+            this.to = to;
+            this.kept = kept;
+        }
+    }
+
+    private record PartId(long instant, int part) {
+        PartId(PartKeys part) {
+            this(part.instant(), part.part());
+        }
+    }
+
+    private record Place(Chunk chunk, int index) {}
+
+    private final KeySetReader reader;
+    private final ReadCache keptChunks;
+    private final Map<PartId, Place> places = new HashMap<>();
+
+    public PackedKeys(List<KeyGroup> groups, long budgetBytes, KeySetReader reader, Scheduler scheduler) {
+        this.reader = reader;
+        this.keptChunks = new ReadCache(scheduler, Long.MAX_VALUE);
+        long room = budgetBytes;
+        for (KeyGroup group : groups) {
+            List<PartKeys> parts = group.pack() == null ? List.of() : group.parts();
+            for (int from = 0, to = 0; from < parts.size(); from = to) {
+                long bytes = 0;
+                while (to < parts.size() && bytes < CHUNK_BYTES) {
+                    bytes += KeyPack.keysLength(parts.get(to++));
+                }
+                room -= bytes;
+                Chunk chunk = new Chunk(group, from, to, room >= 0);
+                for (int i = from; i < to; i++) {
+                    places.put(new PartId(parts.get(i)), new Place(chunk, i - from));
+                }
+            }
+        }
+    }
+
+    @Override
+    public Map<PartKeys, List<byte[]>> keys(Map<PartKeys, int[]> positions, Scheduler scheduler) {
+        Map<PartKeys, int[]> unpacked = new LinkedHashMap<>();
+        Map<Chunk, List<PartKeys>> byChunk = new LinkedHashMap<>();
+        positions.forEach((part, wanted) -> {
+            Place place = places.get(new PartId(part));
+            if (place == null) {
+                unpacked.put(part, wanted);
+            } else {
+                byChunk.computeIfAbsent(place.chunk(), chunk -> new ArrayList<>())
+                        .add(part);
+            }
+        });
+        Map<PartKeys, List<byte[]>> found = new ConcurrentHashMap<>(reader.keys(unpacked, scheduler));
+        scheduler.map(List.copyOf(byChunk.entrySet()), PARALLEL_CHUNKS, ofChunk -> {
+            List<KeyBlocks> blocks = blocksOf(ofChunk.getKey(), scheduler);
+            for (PartKeys part : ofChunk.getValue()) {
+                int index = Objects.requireNonNull(places.get(new PartId(part))).index();
+                found.put(part, blocks.get(index).keys(Objects.requireNonNull(positions.get(part))));
+            }
+            return ofChunk;
+        });
+        return found;
+    }
+
+    @Override
+    public boolean replay(long instant, int part, Consumer<KeyBatch> consumer, Scheduler scheduler) {
+        Place place = places.get(new PartId(instant, part));
+        if (place == null || !place.chunk().kept) {
+            return false;
+        }
+        blocksOf(place.chunk(), scheduler).get(place.index()).forEachBlock(consumer);
+        return true;
+    }
+
+    private List<KeyBlocks> blocksOf(Chunk chunk, Scheduler scheduler) {
+        Supplier<List<KeyBlocks>> read = () -> reader.blocks(chunk.group, chunk.from, chunk.to, scheduler);
+        return chunk.kept ? keptChunks.get(chunk, read, blocks -> 0) : read.get();
+    }
+}
