@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.client.http.Reply;
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -8,14 +7,14 @@ import java.io.OutputStream;
 public final class Download implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 16;
 
-    private final Reply reply;
+    private final ResumingReply reply;
 
-    Download(Reply reply) {
+    Download(ResumingReply reply) {
         this.reply = reply;
     }
 
     public long instant() {
-        return Long.parseLong(reply.header("Tidemark-Instant").orElseThrow());
+        return reply.instant();
     }
 
     /** Throws {@code unavailable} if the answer is cut short, and {@link IOException} if the target fails. */
@@ -35,7 +34,7 @@ public final class Download implements AutoCloseable {
         try {
             return reply.read(buffer);
         } catch (IOException e) {
-            throw Rows.cutShort(instant(), e);
+            throw reply.cutShort(e);
         }
     }
 }

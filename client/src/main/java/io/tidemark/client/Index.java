@@ -93,12 +93,13 @@ public final class Index {
 
     /** Throws {@code not_ready} unless the index is ready, and {@code expired} for an instant past the retention. */
     public Rows lookup(Match match, Read read) {
-        return servers.send(lookupCall(match.json().setAll(read.json())), Rows::new);
+        return ResumingReply.open(servers, read, options -> lookupCall(match, options), Rows::new);
     }
 
     /** A lookup as the bytes of a file. */
     public Download download(Match match, Read read, String mediaType) {
-        return servers.send(lookupCall(match.json().setAll(read.json())).accepting(mediaType), Download::new);
+        return ResumingReply.open(
+                servers, read, options -> lookupCall(match, options).accepting(mediaType), Download::new);
     }
 
     public Count count(Match match, Read read) {
@@ -111,6 +112,10 @@ public final class Index {
     private void pause(long startNanos) {
         Duration pause = FIRST_POLL.plus(scheduler.since(startNanos).dividedBy(50));
         scheduler.sleep(pause.compareTo(LAST_POLL) < 0 ? pause : LAST_POLL);
+    }
+
+    private Call lookupCall(Match match, Read read) {
+        return lookupCall(match.json().setAll(read.json()));
     }
 
     private Call lookupCall(JsonNode body) {

@@ -66,6 +66,11 @@ public final class Read {
         return new Read(json().put("explain", true));
     }
 
+    /** The same read, once its reply has named the instant. */
+    Read pinnedAt(long instant) {
+        return new Read(json().put("at", instant).without("at_time"));
+    }
+
     ObjectNode json() {
         return Json.object().setAll(options);
     }

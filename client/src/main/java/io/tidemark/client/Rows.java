@@ -5,9 +5,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Json;
-import io.tidemark.client.http.Reply;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.JsonRowReader;
@@ -24,11 +21,11 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a scan or lookup as they arrive, in bounded memory. Iterate once, on one thread. If the reply is cut short
- * the iterator throws {@code unavailable}; it never just ends. Read again at {@link #instant} for the same answer.
+ * The rows of a scan or lookup as they arrive, in bounded memory. Iterate once, on one thread. If a server fails they go on from
+ * another. If that fails too, the iterator throws; it never just ends. Read again at {@link #instant} for the same answer.
  */
 public final class Rows implements Iterable<Object[]>, AutoCloseable {
-    private final Reply reply;
+    private final ResumingReply reply;
     private final JsonParser json;
     private final ObjectNode fields = Json.object();
     private final List<Column> columns = new ArrayList<>();
@@ -37,7 +34,7 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
     private boolean iterated;
 
     /** Reads through the first row, so that a failure up to there can still be retried unseen. */
-    Rows(Reply reply) throws IOException {
+    Rows(ResumingReply reply) throws IOException {
         this.reply = reply;
         this.json = Json.MAPPER.createParser(reply);
         if (json.nextToken() != JsonToken.START_OBJECT || !readFieldsUntilRows()) {
@@ -61,7 +58,7 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
     }
 
     public long instant() {
-        return fields.path("instant").asLong();
+        return reply.instant();
     }
 
     /** The names and types of each row's values. */
@@ -134,15 +131,8 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
             return null;
         } catch (IOException e) {
             close();
-            throw cutShort(instant(), e);
+            throw reply.cutShort(e);
         }
-    }
-
-    static TidemarkException cutShort(long instant, IOException cause) {
-        return ErrorCode.UNAVAILABLE.error(
-                "The rows at instant " + instant + " were cut short, so they are incomplete (" + cause.getMessage()
-                        + "). Read them again; if that fails too, the server's log has the cause.",
-                cause);
     }
 
     private boolean readFieldsUntilRows() throws IOException {

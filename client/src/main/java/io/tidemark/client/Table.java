@@ -90,12 +90,12 @@ public final class Table {
 
     /** Reads the table with no index. Throws {@code expired} for an instant past the retention. */
     public Rows scan(Read read) {
-        return servers.send(Call.get(path + "/rows" + read.query()).asLengthy(), Rows::new);
+        return ResumingReply.open(servers, read, this::scanCall, Rows::new);
     }
 
     /** A scan as the bytes of a file. */
     public Download download(Read read, String mediaType) {
-        return servers.send(Call.get(path + "/rows" + read.query()).asLengthy().accepting(mediaType), Download::new);
+        return ResumingReply.open(servers, read, options -> scanCall(options).accepting(mediaType), Download::new);
     }
 
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
@@ -184,6 +184,10 @@ public final class Table {
 
     private TableSpec spec(String query) {
         return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec" + query)));
+    }
+
+    private Call scanCall(Read read) {
+        return Call.get(path + "/rows" + read.query()).asLengthy();
     }
 
     private Call commitCall(String requestId, ObjectNode body) {

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import io.tidemark.core.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -119,6 +121,36 @@ class FailoverTest {
         assertThat(rows.toList()).containsExactly(new Object[] {1L}, new Object[] {null});
         assertThat(rows.stats()).isEqualTo(new ReadStats(2, 0, 0));
         assertThat(rows.nextPage()).contains("n");
+    }
+
+    @Test
+    void aReadThatBreaksOffGoesOnAtItsInstantAndGivesEachRowOnce() throws IOException {
+        String whole = ROWS_START + "{\"a\":1},{\"a\":23},{\"a\":4}],\"stats\":{}}";
+        FakeServer server = server(
+                cut(ROWS_START + "{\"a\":1},{\"a\":2"),
+                error(ErrorCode.UNAVAILABLE),
+                cut(ROWS_START),
+                reply(200, whole));
+        Rows rows = table(server.url())
+                .index("i")
+                .lookup(Match.equalTo(1L), Read.latest().atTime(Instant.EPOCH));
+        assertThat(rows.toList()).containsExactly(new Object[] {1L}, new Object[] {23L}, new Object[] {4L});
+        assertThat(server.bodies).last().isEqualTo("{\"equals\":\"1\",\"at\":7}");
+
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        table(server(cut("a\n1"), reply(200, "a\n12\n")).url())
+                .download(Read.latest(), "text/csv")
+                .transferTo(file);
+        assertThat(file.toByteArray()).asString().isEqualTo("a\n12\n");
+    }
+
+    @Test
+    void aReadIsNotJoinedToAnotherAnswer() throws IOException {
+        String other = ROWS_START + "{\"a\":5},{\"a\":6}],\"stats\":{}}";
+        Rows rows = table(server(cut(ROWS_START + "{\"a\":1},"), reply(200, other))
+                        .url())
+                .scan();
+        assertThatThrownBy(rows::toList).hasMessageContaining("cut short");
     }
 
     @Test

@@ -1,0 +1,116 @@
+package io.tidemark.client;
+
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Reply;
+import io.tidemark.client.http.Servers;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
+
+/**
+ * The body of a scan or lookup. When its server fails, it asks again at the same instant and skips what it has given
+ * out, once a checksum has shown that to be the same: the table or index may have been replaced.
+ */
+final class ResumingReply extends InputStream {
+    /** A reply that keeps ending at one place has a fault that no other server will mend. */
+    private static final int MOST_TRIES_AT_ONE_PLACE = 3;
+
+    private static final int SKIP_BYTES = 1 << 16;
+
+    interface Reader<T> {
+        T read(ResumingReply body) throws IOException;
+    }
+
+    private final Servers servers;
+    private final LongFunction<Call> callAt;
+    private final long instant;
+    private final CRC32C given = new CRC32C();
+    private long position;
+    private volatile Reply reply;
+    private volatile boolean closed;
+
+    private ResumingReply(Servers servers, LongFunction<Call> callAt, Reply reply) throws IOException {
+        this.servers = servers;
+        this.callAt = callAt;
+        this.reply = reply;
+        this.instant = Long.parseLong(
+                reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
+    }
+
+    static <T> T open(Servers servers, Read read, Function<Read, Call> call, Reader<T> reader) {
+        return servers.send(
+                call.apply(read),
+                reply -> reader.read(new ResumingReply(servers, instant -> call.apply(read.pinnedAt(instant)), reply)));
+    }
+
+    long instant() {
+        return instant;
+    }
+
+    TidemarkException cutShort(IOException cause) {
+        return ErrorCode.UNAVAILABLE.error(
+                "The rows at instant " + instant + " were cut short, so they are incomplete (" + cause.getMessage()
+                        + "). Read them again; if that fails too, the server's log has the cause.",
+                cause);
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                int count = reply.read(target, offset, length);
+                if (count > 0) {
+                    given.update(target, offset, count);
+                    position += count;
+                }
+                return count;
+            } catch (IOException cut) {
+                if (closed || tries == MOST_TRIES_AT_ONE_PLACE || !resume()) {
+                    throw cut;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        reply.close();
+    }
+
+    private boolean resume() {
+        boolean same = servers.send(callAt.apply(instant), again -> {
+            reply = again;
+            return closed || skipGiven() == given.getValue();
+        });
+        if (closed || !same) {
+            close();
+        }
+        return !closed;
+    }
+
+    /** Returns the checksum of what it skips, or -1 if the reply is shorter. */
+    private long skipGiven() throws IOException {
+        CRC32C skipped = new CRC32C();
+        byte[] buffer = new byte[SKIP_BYTES];
+        for (long left = position; left > 0; ) {
+            int count = reply.read(buffer, 0, (int) Math.min(left, buffer.length));
+            if (count < 0) {
+                return -1;
+            }
+            skipped.update(buffer, 0, count);
+            left -= count;
+        }
+        return skipped.getValue();
+    }
+}
