@@ -12,7 +12,7 @@ import java.util.Map;
  *
  * @param upkeepMillis between rounds of settling and compaction; it grows in step with a table of over 256 x taskRows
  * @param cleanMillis between rounds of cleanup; a short retention shortens it
- * @param checkpointSlots the least number of log slots between checkpoints
+ * @param checkpointSlots the log slots between checkpoints; it grows in step with a checkpoint of over 4 MiB
  * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times
  * @param segmentRows the most rows that a backfill puts into one run
  * @param smallRunRows runs below this size form the lowest merge tier

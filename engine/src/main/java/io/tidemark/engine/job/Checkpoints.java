@@ -1,13 +1,18 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.TableLog.Checkpoint;
 import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Writes checkpoints off the lock, and deletes the log behind them. */
 final class Checkpoints {
-    /** A checkpoint's cost grows with the files, so its interval does too. */
-    private static final int FILES_PER_SLOT = 100;
+    /**
+     * The interval grows in step with a larger checkpoint. That bounds the time spent on writing them, and keeps the log
+     * after one for long enough that a server can load it and catch up.
+     */
+    private static final double BYTES_PER_INTERVAL = 4 << 20;
     /** The log holds index values, so even a quiet one is trimmed, and sooner if the table erases sooner. */
     private static final long MOST_SECONDS_APART = 3600;
 
@@ -15,7 +20,7 @@ final class Checkpoints {
 
     private final Term term;
     private final Timeline timeline;
-    private volatile long lastSlot;
+    private volatile @Nullable Checkpoint last;
     private volatile long lastNanos;
 
     Checkpoints(Term term, Timeline timeline) {
@@ -25,20 +30,17 @@ final class Checkpoints {
     }
 
     void writeIfDue() {
-        if (lastSlot == 0) {
-            lastSlot = Math.max(1, timeline.log().latestCheckpointSlot());
+        if (last == null) {
+            last = timeline.log().latestCheckpoint();
         }
+        Checkpoint previous = last;
         Head head = timeline.known();
-        long previous = lastSlot;
-        long slots = head.slot() - previous;
-        if (slots
-                >= Math.max(
-                        term.settings().checkpointSlots(),
-                        head.state().files().stored().files() / FILES_PER_SLOT)) {
+        double interval = term.settings().checkpointSlots() * Math.max(1, previous.bytes() / BYTES_PER_INTERVAL);
+        if (head.slot() - previous.slot() >= interval) {
             write(head);
             // The boundary stays one checkpoint behind, so that followers go on reading slots.
-            if (previous > 1) {
-                timeline.log().trimThrough(previous);
+            if (previous.slot() > 1) {
+                timeline.log().trimThrough(previous.slot());
             }
         } else if (term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0) {
             replaceLog();
@@ -58,8 +60,7 @@ final class Checkpoints {
     }
 
     private void write(Head head) {
-        timeline.log().writeCheckpoint(head);
-        lastSlot = head.slot();
+        last = timeline.log().writeCheckpoint(head);
         lastNanos = term.scheduler().nanoTime();
     }
 }

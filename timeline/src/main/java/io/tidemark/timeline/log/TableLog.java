@@ -35,6 +35,8 @@ public final class TableLog {
     private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
     private static final int NUMBER_DIGITS = 16;
 
+    public record Checkpoint(long slot, long bytes) {}
+
     record Boundary(long generation, long firstSlot) {}
 
     private final ObjectStore store;
@@ -62,16 +64,22 @@ public final class TableLog {
         return exists(1) || latestCheckpointSlot() > 0;
     }
 
-    public void writeCheckpoint(Head head) {
-        store.putIfAbsent(checkpoint(head.slot()), CheckpointForm.DEFAULT.encode(head));
+    public Checkpoint writeCheckpoint(Head head) {
+        byte[] bytes = CheckpointForm.DEFAULT.encode(head);
+        store.putIfAbsent(checkpoint(head.slot()), bytes);
+        return new Checkpoint(head.slot(), bytes.length);
     }
 
-    /** The slot of the newest checkpoint, or 0. */
-    public long latestCheckpointSlot() {
+    /** The newest checkpoint, or zeros. */
+    public Checkpoint latestCheckpoint() {
         return store.list(checkpoints, 1).stream()
-                .mapToLong(found -> COUNTDOWN_START - number(found.location()))
-                .max()
-                .orElse(0);
+                .map(found -> new Checkpoint(COUNTDOWN_START - number(found.location()), found.size()))
+                .findFirst()
+                .orElse(new Checkpoint(0, 0));
+    }
+
+    public long latestCheckpointSlot() {
+        return latestCheckpoint().slot();
     }
 
     /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
