@@ -6,6 +6,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
 import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.client.http.Servers;
+import io.tidemark.client.http.WritePath;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TableSpec;
@@ -24,6 +25,7 @@ public final class Table {
     private final @Nullable ObjectStore store;
     private final String name;
     private final String path;
+    private final WritePath writes;
 
     Table(Servers servers, Scheduler scheduler, @Nullable ObjectStore store, String name) {
         this.servers = servers;
@@ -31,6 +33,7 @@ public final class Table {
         this.store = store;
         this.name = name;
         this.path = "/v1/tables/" + Call.escape(name);
+        this.writes = servers.newWritePath();
     }
 
     public String name() {
@@ -56,7 +59,7 @@ public final class Table {
         return new TableWriter(
                 this,
                 first.schema(),
-                new StoreUploader(clusterStore, scheduler, first, () -> spec("?known=" + Call.escape(first.id()))),
+                new StoreUploader(clusterStore, scheduler, first, () -> specForWriter(first.id())),
                 scheduler);
     }
 
@@ -179,11 +182,11 @@ public final class Table {
     }
 
     TableSpec spec() {
-        return spec("");
+        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
     }
 
-    private TableSpec spec(String query) {
-        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec" + query)));
+    private TableSpec specForWriter(String knownId) {
+        return Json.as(TableSpec.class, writes.read(path + "/spec?known=" + Call.escape(knownId)));
     }
 
     private Call scanCall(Read read) {
@@ -196,7 +199,7 @@ public final class Table {
 
     private CommitOutcome outcome(String requestId, Call commit) {
         try {
-            JsonNode instant = servers.json(commit).path("instant");
+            JsonNode instant = writes.commit(commit).path("instant");
             return instant.isIntegralNumber()
                     ? new CommitOutcome.Done(instant.asLong())
                     : new CommitOutcome.Unknown(requestId, "The reply has no instant.");

@@ -55,6 +55,7 @@ public final class Node implements AutoCloseable {
 
     private final List<Route> routes = new ArrayList<>();
     private String url = "";
+    private boolean needsPartWarmUp;
     private Runnable handOver = () -> {};
 
     private Node() {}
@@ -73,6 +74,11 @@ public final class Node implements AutoCloseable {
 
     public String url() {
         return url;
+    }
+
+    /** Where a table has an index, its commits warm up that code, and a restarted server has no CPU to spare. */
+    boolean needsPartWarmUp() {
+        return needsPartWarmUp;
     }
 
     List<Route> routes() {
@@ -143,12 +149,15 @@ public final class Node implements AutoCloseable {
             Server server = new Server(context, url, imports, spool);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
-            scheduler.awaitDone(scheduler.start(server::openTables), LONGEST_TABLE_LOAD);
+            CompletableFuture<?> loading = scheduler.start(server::openTables);
+            metrics.watch(server, url);
+            routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
+            scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             scheduler.awaitDone(scheduler.start(server::warmUp), LONGEST_WARM_UP);
             storeWait.until(server::start);
             handOver = server::handOver;
-            metrics.watch(server, url);
-            routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
+            needsPartWarmUp = server.knownTables().stream()
+                    .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
             Worker worker = new Worker(context, name, options.slots());

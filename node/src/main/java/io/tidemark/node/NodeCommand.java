@@ -52,7 +52,7 @@ public final class NodeCommand implements Callable<Integer> {
                 Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
             }
             node = Node.start(options);
-            if (options.role.serves()) {
+            if (node.needsPartWarmUp()) {
                 PartWarmUp.start();
             }
         } catch (TidemarkException e) {

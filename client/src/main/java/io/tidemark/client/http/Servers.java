@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -75,18 +76,31 @@ public final class Servers {
     }
 
     public JsonNode json(Call call) {
-        return send(call, reply -> {
-            byte[] body = reply.readAllBytes();
-            return Json.MAPPER.readTree(body);
-        });
+        return send(call, Servers::readJson);
+    }
+
+    static JsonNode readJson(Reply reply) throws IOException {
+        return Json.MAPPER.readTree(reply.readAllBytes());
+    }
+
+    public WritePath newWritePath() {
+        return new WritePath(this, patience);
     }
 
     /** Throws {@link RepeatFailedException} for an error that follows an attempt with an unknown outcome. */
     public <T> T send(Call call, Reader<T> reader) {
+        return send(call, null, server -> reader);
+    }
+
+    /** @param first where to begin, in place of the server whose turn it is */
+    <T> T send(Call call, @Nullable Endpoint first, Function<Endpoint, Reader<T>> readers) {
         AtomicBoolean inDoubt = new AtomicBoolean();
-        AtomicInteger position = new AtomicInteger(turn.getAndIncrement());
+        AtomicInteger position = new AtomicInteger(first == null ? turn.getAndIncrement() : endpoints.indexOf(first));
         try {
-            return Failsafe.with(retries).get(() -> attempt(choose(position), call, reader, inDoubt));
+            return Failsafe.with(retries).get(() -> {
+                Endpoint server = choose(position);
+                return attempt(server, call, readers.apply(server), inDoubt);
+            });
         } catch (TidemarkException e) {
             throw inDoubt.get() && e.code() != ErrorCode.UNAVAILABLE ? new RepeatFailedException(e) : e;
         } catch (FailsafeException e) {

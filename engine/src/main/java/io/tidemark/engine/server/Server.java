@@ -152,6 +152,10 @@ public final class Server implements AutoCloseable {
                 : table(name);
     }
 
+    public boolean sequences(String table) {
+        return open(table).succession().leadership().isPresent();
+    }
+
     /** The tables as this server last saw them, with no request to the store. */
     public List<TableState> knownTables() {
         return tables.named().stream()

@@ -43,6 +43,7 @@ record WriteRoutes(
 
     private TableSpec spec(Exchange exchange) {
         String name = Paths.table(exchange);
+        markIfSequencer(exchange);
         return exchange.query("known")
                 .map(id -> server.tableForWriter(name, id))
                 .orElseGet(() -> server.table(name))
@@ -77,6 +78,7 @@ record WriteRoutes(
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
+        markIfSequencer(exchange);
         // A part names its table. Files do not, so a late copy could add them to a new table of the same name.
         Caller caller = commit.files().isEmpty() ? Caller.PRESENT : exchange::clientWaiting;
         long instant = CurrentTable.call(
@@ -85,6 +87,12 @@ record WriteRoutes(
             latencies.record(table, startMillis, clock.since(startNanos));
         }
         return Map.of("instant", instant);
+    }
+
+    private void markIfSequencer(Exchange exchange) {
+        if (server.sequences(Paths.table(exchange))) {
+            exchange.setHeader("Tidemark-Sequencer", "true");
+        }
     }
 
     private static PartKind kind(String name) {

@@ -176,6 +176,7 @@ paths:
       operationId: commit
       summary: Commit parts and files atomically
       description: After a 503 or no reply the outcome is unknown. Repeat the request with the same request_id.
+        The table's sequencer marks its replies, here and to getSpec, with the header Tidemark-Sequencer.
       requestBody:
         required: true
         content:
