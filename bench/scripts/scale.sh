@@ -22,8 +22,8 @@ case $experiment in
     ;;
   long-build)
     "$tidemark" bench job --dir "$dir" --seed 6012 --servers 3 --workers 2 --rows 50000000 --rate 40 \
-      --rows-per-commit 100 --retain-seconds 30 --hold-seconds 60 --idle-seconds 60 --build-seconds 600 --kill all \
-      --keys-per-second 50 --server-heap-mib 2000 --worker-heap-mib 3000 "$@"
+      --rows-per-commit 100 --retain-seconds 30 --hold-seconds 60 --warm-seconds 60 --idle-seconds 120 \
+      --build-seconds 600 --kill all --keys-per-second 50 --server-heap-mib 2000 --worker-heap-mib 3000 "$@"
     ;;
   rolling)
     "$tidemark" bench job --dir "$dir" --seed 6004 --servers 3 --workers 3 --rate 5 --idle-seconds 10 \
