@@ -65,6 +65,7 @@ class Fault:
     """`nodes` names servers by the URL that they advertise, which is how a table names its sequencer.
 
     `clock_seconds` is how far the fault set their clocks ahead or, if it is negative, back.
+    `delays_clients` says that it held back packets between the clients and a server.
     """
 
     kind: str
@@ -72,6 +73,11 @@ class Fault:
     end: float
     nodes: list[str]
     clock_seconds: float = 0
+    delays_clients: bool = False
+
+    def may_have_delayed(self, call: Call) -> bool:
+        """Whether a server may have got the request with no sign that its client had given up."""
+        return self.delays_clients and call.unknown and self.start < call.end + 1 and call.start < self.end
 
 
 class Recorder:

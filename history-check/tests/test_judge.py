@@ -144,7 +144,7 @@ class JudgeTest(unittest.TestCase):
         sample = Sample()
         sample.add("drop", "drop_table", {}, {})
         sample.add("ghost", "table", {}, table(13))
-        self.assertIn(Promise.FRESH, sample.verdict().violations)
+        self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
 
     def test_a_lookup_is_invalid_only_if_another_index_took_the_name_while_it_waited(self) -> None:
         sample = Sample()
@@ -156,11 +156,14 @@ class JudgeTest(unittest.TestCase):
         sample.calls["slow"].end = sample.calls["reuse"].end
         self.assert_passes(sample)
 
-    def test_an_index_may_come_back_only_if_an_unguarded_creation_had_no_outcome(self) -> None:
+    def test_an_index_may_come_back_only_if_the_network_delayed_an_unguarded_creation(self) -> None:
         sample = Sample()
         sample.add("drop", "drop", {}, status("ready", 3), READY)
         sample.doctor("listing", table(11, "i", "j"))
         sample.doctor("plan j", {}, 0)
+        sample.faults.append(Fault("freeze", 0, 99, ["s"]))
+        self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
+        sample.faults.append(Fault("partition-from-everyone", 0, 99, ["s"], delays_clients=True))
         self.assert_passes(sample)
         self.assertEqual(1, sample.verdict().figures["late_creations"])
         sample.calls["plan j"].note = sample.calls["plan j"].note | {"seen": "id:9"}

@@ -30,6 +30,7 @@ NODE_OPTIONS = [
     "--set=small_run_rows=100",
     "--set=settle_rows_per_key=4",
     "--set=tail_heap_keys=300",
+    "--set=pack_parts=4",
     "--set=file_rows=500",
 ]
 _LOOPBACK = "127.0.0.1"
@@ -77,14 +78,13 @@ class Cluster:
             yield
 
     async def until_healthy(self, node: Node) -> None:
-        """A node exits if its store is away when it starts, so this starts it again as a supervisor would."""
         for _ in range(900):
             if await get(node.url + "/health"):
                 return
             if node.has_exited():
-                node.start()
+                break
             await asyncio.sleep(0.2)
-        raise TimeoutError(f"Cannot start {node.name}. See {node.log}.")
+        raise RuntimeError(f"Cannot start {node.name}. See {node.log}.")
 
     async def _start_node(self, role: str, number: int) -> Node:
         name, port = f"{role}-{number + 1}", next(self._ports)

@@ -56,7 +56,8 @@ class Nemesis:
             async with harm(self._cluster, kind, victims):
                 await asyncio.sleep(min(seconds, max(1, until - start)))
             self._stopped -= claimed
-            add_fault(self._folder, Fault(name, start, now(), [node.peer_url for node in victims], ahead))
+            urls = [node.peer_url for node in victims]
+            add_fault(self._folder, Fault(name, start, now(), urls, ahead, delays_clients=kind.packets == "everyone"))
 
     def _move_clock(self, node: Node) -> int:
         """It stays wrong through the faults that follow."""

@@ -3,14 +3,14 @@
 from collections import defaultdict
 from math import inf
 
-from ..record import Call
+from ..record import Call, Fault
 from .builds import Build
 from .order import HighWater
 from .verdict import Promise, Verdict
 
 
-def judge_drops(calls: list[Call], builds: list[Build], seen: HighWater, verdict: Verdict) -> int:
-    """Returns how many indexes came back by right: an unguarded request with no reply may take effect at any time."""
+def judge_drops(calls: list[Call], builds: list[Build], faults: list[Fault], seen: HighWater, verdict: Verdict) -> int:
+    """Returns how many indexes came back by right: an unguarded request that the network delayed counts as new."""
     listings = defaultdict(list)
     for call in calls:
         if call.kind == "table" and call.ok:
@@ -23,7 +23,7 @@ def judge_drops(calls: list[Call], builds: list[Build], seen: HighWater, verdict
         dropped = min((call.end for call in drops), default=inf)
         sightings = listings[build.name] + [call for call in build.calls if call.ok]
         ghosts = [call for call in sightings if dropped < call.start and call.end < build.name_reused]
-        if any(call.unknown and "seen" not in call.note for call in creations):
+        if any(fault.may_have_delayed(call) for call in creations if "seen" not in call.note for fault in faults):
             returned += bool(ghosts)
         elif drops:
             verdict.require(Promise.DROPS_ARE_FINAL, not ghosts, *ghosts[:1], "found", build.name, "after", drops[0])

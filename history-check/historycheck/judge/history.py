@@ -47,13 +47,13 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         timeline = Timeline(calls)
         judge_commits(commits, seen, verdict)
         judge_timeline(timeline, commits, skew, verdict)
-        judge_existence(calls, verdict)
+        judge_existence(calls, faults, verdict)
         judge_columns(calls, verdict)
         judge_freshness(calls, seen, timeline, verdict)
         judge_retention(definition["retain_seconds"] - skew, calls, commits, timeline, verdict)
         judge_answers(definition, calls, commits, builds, verdict)
         judge_errors(definition["request_seconds"] - skew, calls, commits, builds, verdict)
-        late_creations += judge_drops(calls, builds, seen, verdict)
+        late_creations += judge_drops(calls, builds, faults, seen, verdict)
         for build in builds:
             judge_build(build, verdict)
         if not any(call.kind == "drop_table" for call in calls):

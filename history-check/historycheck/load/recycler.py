@@ -12,9 +12,10 @@ from .writer import Writer
 def recycle(run: Run) -> None:
     names = (f"{name_prefix(run.seed)}_again_{number}" for number in itertools.count())
     name = next(names)
+    last_owners: dict[str, Client] = {}
     for life in itertools.count():
         table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
-        owner = Client(Session(run, table), "owner")
+        owner = last_owners[name] = Client(Session(run, table), "owner")
         certain = _is_certain(owner, "create_table", table.definition())
         writer = Writer(owner.session, f"life{life}", owner.random.choice(run.servers))
         writer.preload()
@@ -27,9 +28,12 @@ def recycle(run: Run) -> None:
         # Only some are asked, so that the others learn of the drop from nobody but the system.
         owner.call("table", {})
         if not goes_on:
-            return
+            break
         if not certain:
             name = next(names)
+    # By now a late copy of a creation has had its chance.
+    for owner in last_owners.values():
+        owner.insist("table", {})
 
 
 def _is_certain(owner: Client, kind: str, request: Json) -> bool:
