@@ -38,7 +38,7 @@ of 3,200 tasks. A round now takes at most 20,000 commits.
 With 816,000 files the checkpoint is 92 MB. A restarted server answered `/health` after 4 s and then held requests for
 16 s while it loaded. It now gives 503 until its tables are loaded, so clients go elsewhere. The wait is capped at 30 s: the
 history check, with a checkpoint every 20 slots, showed starts of up to 36 s, probably because the log was trimmed as fast as
-the new server read it.
+the new server read it. [restarting-under-load.md](restarting-under-load.md) has what a backlog of writers does to a start.
 
 ## One thread decoded the checkpoint
 
@@ -84,8 +84,6 @@ as sorted.
 
 ## Not fixed
 
-- After every node was killed at 267 commits a second, the longest commit took 31 s, and over 1% of the build's other writes took more than 11 s. Nothing
-  limits how many waiting writers fall on a cold server at once. This was not profiled.
 - After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
   a second, their p50 was 2.4 s in the five seconds that were timed.
 - One verification of 56 million rows with a similar tail had not ended after 55 s, on 2 GB heaps at a load average of 190, and

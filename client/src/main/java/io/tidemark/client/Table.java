@@ -33,7 +33,7 @@ public final class Table {
         this.store = store;
         this.name = name;
         this.path = "/v1/tables/" + Call.escape(name);
-        this.writes = servers.newWritePath();
+        this.writes = servers.writePath(name);
     }
 
     public String name() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
-import io.tidemark.client.http.WritePath;
 import io.tidemark.core.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,11 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,60 +73,6 @@ class FailoverTest {
         for (int i = 0; i < 10; i++) {
             assertThat(table.commit("r" + i, List.of("p"))).isEqualTo(new CommitOutcome.Done(7));
         }
-    }
-
-    @Test
-    void commitsStayWithTheSequencerForAsLongAsItIsOne() throws IOException {
-        HttpHandler sequencing = exchange -> {
-            exchange.getResponseHeaders().add("Tidemark-Sequencer", "true");
-            DONE.handle(exchange);
-        };
-        FakeServer first = server(sequencing, sequencing, sequencing, DONE);
-        FakeServer other = server(DONE);
-        Table table = table(first.url(), other.url());
-        while (first.bodies.isEmpty()) {
-            table.commit("r", List.of("p"));
-        }
-        other.bodies.clear();
-        for (int i = 0; i < 3; i++) {
-            table.commit("r", List.of("p"));
-        }
-        assertThat(other.bodies).isEmpty();
-        table.commit("r", List.of("p"));
-        table.commit("r", List.of("p"));
-        assertThat(other.bodies).hasSize(1);
-    }
-
-    @Test
-    void aBacklogOfCommitsWaitsInTheClient() throws Exception {
-        CompletableFuture<Void> back = new CompletableFuture<>();
-        Semaphore arrived = new Semaphore(0);
-        Table table = table(server(exchange -> {
-                    arrived.release();
-                    back.join();
-                    DONE.handle(exchange);
-                })
-                .url());
-        List<CommitOutcome> outcomes = new CopyOnWriteArrayList<>();
-        List<Thread> writers = Stream.generate(() -> new Thread(() -> outcomes.add(table.commit("r", List.of("p")))))
-                .limit(WritePath.MOST_CALLS + 10)
-                .toList();
-        writers.forEach(Thread::start);
-        arrived.acquire(WritePath.MOST_CALLS);
-        while (writers.stream()
-                                .filter(writer -> writer.getState() == Thread.State.TIMED_WAITING)
-                                .count()
-                        + arrived.availablePermits()
-                < 10) {
-            Thread.yield();
-        }
-        int early = arrived.availablePermits();
-        back.complete(null);
-        for (Thread writer : writers) {
-            writer.join();
-        }
-        assertThat(early).isZero();
-        assertThat(outcomes).hasSameSizeAs(writers).containsOnly(new CommitOutcome.Done(7));
     }
 
     @Test

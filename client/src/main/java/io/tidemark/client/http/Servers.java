@@ -14,7 +14,9 @@ import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +52,7 @@ public final class Servers {
     private final @Nullable String token;
     private final Duration patience;
     private final RetryPolicy<Object> retries;
+    private final Map<String, WritePath> writePaths = new ConcurrentHashMap<>();
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -83,8 +86,8 @@ public final class Servers {
         return Json.MAPPER.readTree(reply.readAllBytes());
     }
 
-    public WritePath newWritePath() {
-        return new WritePath(this, patience);
+    public WritePath writePath(String table) {
+        return writePaths.computeIfAbsent(table, unused -> new WritePath(this, patience));
     }
 
     /** Throws {@link RepeatFailedException} for an error that follows an attempt with an unknown outcome. */

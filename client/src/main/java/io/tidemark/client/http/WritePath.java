@@ -29,8 +29,9 @@ public final class WritePath {
         this.patience = patience;
     }
 
+    /** A lengthy one takes no place, which it could hold for any time. */
     public JsonNode commit(Call call) {
-        return inTurn(() -> send(call));
+        return call.lengthy() ? send(call) : inTurn(() -> send(call));
     }
 
     /** One that had to wait takes the reply of an equal read, if that was sent after this one began. */

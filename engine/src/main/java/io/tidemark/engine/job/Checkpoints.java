@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.engine.Settings;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog.Checkpoint;
 import io.tidemark.timeline.log.Timeline;
@@ -35,8 +36,7 @@ final class Checkpoints {
         }
         Checkpoint previous = last;
         Head head = timeline.known();
-        double interval = term.settings().checkpointSlots() * Math.max(1, previous.bytes() / BYTES_PER_INTERVAL);
-        if (head.slot() - previous.slot() >= interval) {
+        if (head.slot() >= slotOfNext(previous, term.settings())) {
             write(head);
             // The boundary stays one checkpoint behind, so that followers go on reading slots.
             if (previous.slot() > 1) {
@@ -45,6 +45,11 @@ final class Checkpoints {
         } else if (term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0) {
             replaceLog();
         }
+    }
+
+    static long slotOfNext(Checkpoint previous, Settings settings) {
+        return previous.slot()
+                + (long) (settings.checkpointSlots() * Math.max(1, previous.bytes() / BYTES_PER_INTERVAL));
     }
 
     /** Leaves only a checkpoint of the present. */
