@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +41,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, threads);
+        try {
+            return CompletableFuture.supplyAsync(work, threads);
+        } catch (RejectedExecutionException e) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
+        }
     }
 
     @Override
