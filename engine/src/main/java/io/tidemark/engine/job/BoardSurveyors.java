@@ -42,8 +42,7 @@ public final class BoardSurveyors implements Surveyors {
     public static @Nullable Surveyors ifWorthwhile(
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
         Settings settings = node.settings();
-        boolean worthwhile = board.slots() > 0
-                && state.files().live().rows() > TASKS_OF_A_LARGE_TABLE * settings.taskRows()
+        boolean worthwhile = state.files().live().rows() > TASKS_OF_A_LARGE_TABLE * settings.taskRows()
                 && state.tail().keyCount() <= 2 * settings.settleKeys();
         return worthwhile ? new BoardSurveyors(node.scheduler(), board, lifetime) : null;
     }

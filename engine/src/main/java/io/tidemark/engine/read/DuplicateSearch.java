@@ -39,7 +39,8 @@ public final class DuplicateSearch {
     }
 
     /** Returns the count once it is known, which ends the search. A step that fails may be repeated. */
-    public OptionalLong step(TableState state, @Nullable Surveyors workers) {
+    public OptionalLong step(TableState state, @Nullable Surveyors offered) {
+        Surveyors workers = offered != null && offered.slots() > 0 ? offered : null;
         Coverage coverage = state.index(index.id()).coverage();
         LongStream.Builder files = LongStream.builder();
         for (DataFile file : state.filesAt(state.instant()).toList()) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.read;
 
-import io.tidemark.core.Scheduler;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.tail.KeyGroup;
@@ -11,6 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -57,55 +59,90 @@ final class Verifier {
     }
 
     Verification verify() {
-        int atOnce = workers == null ? PARALLELISM : Math.clamp(workers.slots(), PARALLELISM, MOST_SURVEYS_AT_ONCE);
-        readData(atOnce);
-        readIndex(atOnce);
+        readData();
+        readIndex();
         return compare();
     }
 
-    private void readData(int atOnce) {
+    private void readData() {
         List<KeyGroup> tail = view.state().tail().keysBetween(0, view.instant());
         Liveness own = view.liveness()
                 .forRows(
-                        workers == null
-                                ? files.stream().mapToLong(DataFile::rows).sum()
-                                : 0);
-        List<List<DataFile>> groups =
-                files.stream().gather(Gatherers.windowFixed(FILES_PER_GROUP)).toList();
-        view.readers().scheduler().map(groups, atOnce, group -> {
-            FileSurvey survey = new FileSurvey(
-                    index.spec().columns(), view.state().schema().keyColumns(), group, tail, view.instant());
-            FileSurvey.Found found = workers == null ? survey.take(view.readers(), own) : workers.take(survey);
-            int firstFile = Arrays.binarySearch(ids, group.getFirst().id());
-            inData.addAll(found.fingerprints(), firstFile);
-            for (int i = 0; i < group.size(); i++) {
-                liveRows.addAndGet(group.get(i).rows() - found.dead().get(i).length);
-                if (duplicates != null) {
-                    dead[firstFile + i] = RoaringBitmap.bitmapOf(found.dead().get(i));
-                }
+                        hasWorkers()
+                                ? 0
+                                : files.stream().mapToLong(DataFile::rows).sum());
+        List<FileSurvey> surveys = files.stream()
+                .gather(Gatherers.windowFixed(FILES_PER_GROUP))
+                .map(group -> new FileSurvey(
+                        index.spec().columns(), view.state().schema().keyColumns(), group, tail, view.instant()))
+                .toList();
+        List<FileSurvey> left =
+                takeWhileAlone(surveys, survey -> tally(survey.files(), survey.take(view.readers(), own)));
+        if (workers != null) {
+            view.readers().scheduler().map(left, atOnce(workers), survey -> {
+                tally(survey.files(), workers.take(survey));
+                return survey;
+            });
+        }
+    }
+
+    private void tally(List<DataFile> group, FileSurvey.Found found) {
+        int firstFile = Arrays.binarySearch(ids, group.getFirst().id());
+        inData.addAll(found.fingerprints(), firstFile);
+        for (int i = 0; i < group.size(); i++) {
+            liveRows.addAndGet(group.get(i).rows() - found.dead().get(i).length);
+            if (duplicates != null) {
+                dead[firstFile + i] = RoaringBitmap.bitmapOf(found.dead().get(i));
             }
-            return group;
+        }
+    }
+
+    private void readIndex() {
+        List<Run> runs = EntrySurvey.runsOf(index, ids);
+        Function<List<EntryRange>, EntrySurvey> surveyOf =
+                ranges -> EntrySurvey.of(index.spec().layout(), runs, ranges, files.size(), duplicates != null);
+        List<EntryRange> left =
+                takeWhileAlone(EntryRange.divide(runs), range -> takeHere(surveyOf.apply(List.of(range))));
+        if (workers != null) {
+            int atOnce = atOnce(workers);
+            List<EntrySurvey> surveys = left.stream()
+                    .gather(Gatherers.windowFixed(Math.clamp(left.size() / (2L * atOnce), 1, MOST_RANGES_PER_SURVEY)))
+                    .map(surveyOf)
+                    .toList();
+            view.readers()
+                    .scheduler()
+                    .map(leftBy(surveys, atOnce, survey -> tally(workers.take(survey))), PARALLELISM, this::takeHere);
+        }
+    }
+
+    private boolean hasWorkers() {
+        return workers != null && workers.slots() > 0;
+    }
+
+    private static int atOnce(Surveyors workers) {
+        return Math.clamp(workers.slots(), PARALLELISM, MOST_SURVEYS_AT_ONCE);
+    }
+
+    /** Does the parts on this server until a worker is there, and returns the rest. */
+    private <T> List<T> takeWhileAlone(List<T> parts, Consumer<T> take) {
+        return leftBy(parts, PARALLELISM, part -> {
+            boolean alone = !hasWorkers();
+            if (alone) {
+                take.accept(part);
+            }
+            return alone;
         });
     }
 
-    private void readIndex(int atOnce) {
-        List<Run> runs = EntrySurvey.runsOf(index, ids);
-        List<EntryRange> ranges = EntryRange.divide(runs);
-        int perSurvey = workers == null ? 1 : Math.clamp(ranges.size() / (2L * atOnce), 1, MOST_RANGES_PER_SURVEY);
-        List<EntrySurvey> left = ranges.stream()
-                .gather(Gatherers.windowFixed(perSurvey))
-                .map(some -> EntrySurvey.of(index.spec().layout(), runs, some, files.size(), duplicates != null))
+    /** The parts for which the attempt returns false. */
+    private <T> List<T> leftBy(List<T> parts, int parallelism, Predicate<T> attempt) {
+        return view
+                .readers()
+                .scheduler()
+                .map(parts, parallelism, part -> Optional.of(part).filter(attempt.negate()))
+                .stream()
+                .flatMap(Optional::stream)
                 .toList();
-        Scheduler scheduler = view.readers().scheduler();
-        if (workers != null) {
-            left =
-                    scheduler
-                            .map(left, atOnce, survey -> Optional.of(survey).filter(_ -> !tally(workers.take(survey))))
-                            .stream()
-                            .flatMap(Optional::stream)
-                            .toList();
-        }
-        scheduler.map(left, PARALLELISM, this::takeHere);
     }
 
     /** Returns false if hashes repeat so often that only this server, which knows the dead rows, can sift them. */

@@ -62,6 +62,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** A keyed table whose every step a test takes itself, on the real state machine and formats, beside a plain model. */
@@ -84,6 +85,8 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     final TableReader reader = new TableReader(context, this, Scratch.IN_HEAP);
 
     boolean hasWorkers;
+    final AtomicInteger looksBeforeWorkersCome = new AtomicInteger();
+    final AtomicInteger surveysOnWorkers = new AtomicInteger();
 
     private final TreeMap<Long, Map<Object, List<Object>>> model = new TreeMap<>(Map.of(0L, Map.of()));
     private final Set<String> written = new HashSet<>();
@@ -116,11 +119,12 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                 : new Surveyors() {
                     @Override
                     public int slots() {
-                        return 1;
+                        return looksBeforeWorkersCome.getAndDecrement() > 0 ? 0 : 1;
                     }
 
                     @Override
                     public <R> R take(Survey<R> survey) {
+                        surveysOnWorkers.incrementAndGet();
                         Task<?> task = Smile.read(Smile.write(new TakeSurvey<>(survey)), Task.class);
                         return Result.of(() -> task.run(context)).get(survey.resultType());
                     }

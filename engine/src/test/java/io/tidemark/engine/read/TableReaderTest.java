@@ -243,6 +243,19 @@ class TableReaderTest {
     }
 
     @Test
+    void workersThatComeDuringAVerificationTakeTheRestOfIt() {
+        List<Object[]> imported = List.of(row("a", "A"), row("b", "B"));
+        table.firstImport(imported, imported);
+        table.hasWorkers = true;
+        table.looksBeforeWorkersCome.set(2);
+
+        Verification byId = reader.verify("by_id", null);
+        assertThat(byId.exact()).isTrue();
+        assertThat(byId.rows()).isEqualTo(2);
+        assertThat(table.surveysOnWorkers).as("the entries, but not the file").hasValue(1);
+    }
+
+    @Test
     void workersLeaveAKeyWithVeryManyDeadVersionsToTheServer() {
         table.hasWorkers = true;
         List<Object[]> imported = List.of(row("a", "A"), row("a", "A"));
