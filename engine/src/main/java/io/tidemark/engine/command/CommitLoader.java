@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Does a commit's reading and checking before the lock. */
 final class CommitLoader {
     private static final int PARALLEL_READS = 32;
+    /** An import may name 400,000 files, and each waits for two small requests. */
+    private static final int PARALLEL_FOOTERS = 256;
+
     private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
@@ -99,7 +102,7 @@ final class CommitLoader {
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
         List<ParquetSource> sources =
-                catalog == null ? scheduler.map(files, PARALLEL_READS, this::inspect) : catalog.sources();
+                catalog == null ? scheduler.map(files, PARALLEL_FOOTERS, this::inspect) : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
         if (needsKeys && sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
             throw ErrorCode.TOO_LARGE.error(
