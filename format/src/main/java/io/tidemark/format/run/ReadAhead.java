@@ -17,8 +17,10 @@ final class ReadAhead {
     private static final long BUDGET_BYTES = 32 << 20;
     private static final int MAX_BATCHES = 16;
     private static final long BATCH_BYTES = BUDGET_BYTES / MAX_BATCHES;
-    // A column's size is not known until its footer is read. One that is larger than this is not read ahead.
-    private static final long ALLOWED_BYTES_PER_ROW = 64;
+    // A column's size is not known until its footer is read, so the last file's stands for it, with a margin.
+    // One that is larger than that is not read ahead.
+    private static final double FIRST_BYTES_PER_ROW = 64;
+    private static final double MARGIN = 1.5;
     private static final long ALLOWED_BYTES_PER_FILE = 64 << 10;
 
     private final Scheduler scheduler;
@@ -30,6 +32,8 @@ final class ReadAhead {
     private Iterator<KeyScan> opened = Collections.emptyIterator();
     private long aheadBytes;
     private int started;
+    private int taken;
+    private double bytesPerRow = FIRST_BYTES_PER_ROW;
 
     /** Consecutive files that one thread opens. */
     private record Batch(CompletableFuture<List<KeyScan>> scans, long allowance) {}
@@ -46,7 +50,14 @@ final class ReadAhead {
         if (!opened.hasNext()) {
             opened = nextBatch().iterator();
         }
-        return opened.next();
+        KeyScan scan = opened.next();
+        int rows = files.get(taken++).rows();
+        // A small file says little about the others.
+        if (scan.storedBytes() >= ALLOWED_BYTES_PER_FILE && rows > 0) {
+            bytesPerRow = MARGIN * scan.storedBytes() / rows;
+            startBatches();
+        }
+        return scan;
     }
 
     private List<KeyScan> nextBatch() {
@@ -54,7 +65,7 @@ final class ReadAhead {
         if (batch == null) {
             ParquetSource file = files.get(started++);
             startBatches();
-            return List.of(open(file));
+            return List.of(open(file, bytesPerRow));
         }
         aheadBytes -= batch.allowance();
         startBatches();
@@ -64,34 +75,39 @@ final class ReadAhead {
     private void startBatches() {
         while (ahead.size() < MAX_BATCHES && started < files.size()) {
             List<ParquetSource> batch = batchFrom(started);
-            long allowance = batch.stream().mapToLong(ReadAhead::allowance).sum();
+            long allowance = batch.stream()
+                    .mapToLong(file -> allowance(file, bytesPerRow))
+                    .sum();
             if (aheadBytes + allowance > BUDGET_BYTES) {
                 return;
             }
             aheadBytes += allowance;
             started += batch.size();
+            double expected = bytesPerRow;
             ahead.add(new Batch(
-                    scheduler.fork(() -> batch.stream().map(this::open).toList()), allowance));
+                    scheduler.fork(() ->
+                            batch.stream().map(file -> open(file, expected)).toList()),
+                    allowance));
         }
     }
 
     /** Tiny files go together, since handing one to another thread costs more than reading it from a folder. */
     private List<ParquetSource> batchFrom(int first) {
         int end = first + 1;
-        long bytes = allowance(files.get(first));
+        long bytes = allowance(files.get(first), bytesPerRow);
         while (end < Math.min(files.size(), first + mostFilesInBatch)
-                && bytes + allowance(files.get(end)) <= BATCH_BYTES) {
-            bytes += allowance(files.get(end++));
+                && bytes + allowance(files.get(end), bytesPerRow) <= BATCH_BYTES) {
+            bytes += allowance(files.get(end++), bytesPerRow);
         }
         return files.subList(first, end);
     }
 
-    private KeyScan open(ParquetSource file) {
-        return parquet.open(file).keys(columns).preload(allowance(file));
+    private KeyScan open(ParquetSource file, double bytesPerRow) {
+        return parquet.open(file).keys(columns).preload(allowance(file, bytesPerRow));
     }
 
-    private static long allowance(ParquetSource file) {
+    private static long allowance(ParquetSource file, double bytesPerRow) {
         return Math.min(
-                BUDGET_BYTES, Math.min(file.size(), ALLOWED_BYTES_PER_FILE + ALLOWED_BYTES_PER_ROW * file.rows()));
+                BUDGET_BYTES, Math.min(file.size(), ALLOWED_BYTES_PER_FILE + (long) (bytesPerRow * file.rows())));
     }
 }

@@ -69,15 +69,19 @@ final class GroupScan {
 
     /** Reads all the chunks now, if they are this small. */
     void preload(long maxBytes) {
+        if (storedBytes() <= maxBytes && nextGroup == 0) {
+            loadAhead();
+        }
+    }
+
+    long storedBytes() {
         long bytes = 0;
         for (Group group : file.footer().groups()) {
             for (Leaf leaf : leaves) {
                 bytes += group.chunks().get(leaf.index()).length();
             }
         }
-        if (bytes <= maxBytes && nextGroup == 0) {
-            loadAhead();
-        }
+        return bytes;
     }
 
     /** Spoils the streams that have been opened, and lets others use their memory. */

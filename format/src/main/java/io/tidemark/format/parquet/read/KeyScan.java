@@ -31,6 +31,11 @@ public final class KeyScan {
         return this;
     }
 
+    /** The size of the key columns in the file. */
+    public long storedBytes() {
+        return groups.storedBytes();
+    }
+
     public void run(Consumer<KeyBatch> consumer) {
         read(Integer.MAX_VALUE, consumer);
     }
