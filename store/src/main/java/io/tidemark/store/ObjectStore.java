@@ -49,6 +49,11 @@ public interface ObjectStore extends AutoCloseable {
         return 128;
     }
 
+    /** Reads of less than this cost more for the request than for the bytes. */
+    default int worthwhileReadBytes() {
+        return 1 << 20;
+    }
+
     /** For unique names only. */
     void put(String location, byte[] bytes);
 

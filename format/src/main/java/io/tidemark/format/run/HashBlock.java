@@ -27,7 +27,7 @@ final class HashBlock extends Block {
             int count = Math.min(left, Bits.GROUP);
             int next = Bits.skipGroup(bytes, Bits.skipGroup(bytes, at + HashCuts.BYTES, count), count);
             if (left == count || firstHash(bytes, next) >= lowest) {
-                decodeGroup(bytes, at, count);
+                decodeGroup(bytes, at, count, entries);
             }
             at = next;
         }
@@ -37,9 +37,9 @@ final class HashBlock extends Block {
         return Bits.getLong(bytes, group) & HASH_MASK;
     }
 
-    private void decodeGroup(byte[] bytes, int start, int count) {
+    private void decodeGroup(byte[] bytes, int start, int count, int entries) {
         if (hashes.length < size + count) {
-            hashes = Arrays.copyOf(hashes, 2 * size + count);
+            hashes = Arrays.copyOf(hashes, Math.min(entries, 2 * size + count));
             ordinals = Arrays.copyOf(ordinals, hashes.length);
         }
         if (numbers.length < count) {

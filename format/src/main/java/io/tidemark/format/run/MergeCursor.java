@@ -1,8 +1,8 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.Buffers;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -15,30 +15,27 @@ final class MergeCursor {
     private final ShardReader shard;
     private final Renumbering renumbering;
     private final Cut from;
-    private final int chunkBytes;
     private final int endBlock;
     private final Block block;
 
+    private List<MergeBuffer.Region> regions = List.of();
+    private int chunksRead;
     private int nextBlock;
     private int nextEntry;
     private ShardReader.@Nullable Chunk chunk;
     private @Nullable CompletableFuture<ShardReader.Chunk> chunkAhead;
 
-    /** Reads the first chunk, so that cursors can be opened in parallel. */
     MergeCursor(
             ObjectStore store,
             Scheduler scheduler,
             ShardReader shard,
             Renumbering renumbering,
             RangeMerge range,
-            int chunkBytes,
             Block block) {
         this.store = store;
         this.scheduler = scheduler;
-
         this.renumbering = renumbering;
         this.from = range.from();
-        this.chunkBytes = chunkBytes;
         this.block = block;
         Directory directory = shard.directory();
         IntFunction<Cut> floors = index -> renumbering.toMerged(directory.floor(index));
@@ -50,8 +47,26 @@ final class MergeCursor {
                 directory.blocks(),
                 i -> to != null && floors.apply(i).compareTo(to) >= 0);
         this.shard = shard.narrowed(nextBlock, endBlock);
+    }
+
+    /** How much it has to read. */
+    int wantedBytes() {
+        return shard.inMemory() ? 0 : shard.bytesOf(nextBlock, endBlock);
+    }
+
+    /** Reads the first chunk. */
+    MergeCursor start(MergeBuffer buffer) {
+        regions = buffer.regionsFor(wantedBytes());
         if (nextBlock < endBlock) {
             chunk = read(nextBlock);
+        }
+        return this;
+    }
+
+    /** Returns once it no longer writes to its regions. */
+    void end() {
+        if (chunkAhead != null) {
+            scheduler.await(chunkAhead);
         }
     }
 
@@ -97,13 +112,20 @@ final class MergeCursor {
         shard.decode(current, nextBlock++, block, Cut.START, null);
         if (nextBlock == current.to() && !shard.inMemory()) {
             chunk = null;
-            Buffers.giveBack(current.bytes());
         }
         renumbering.apply(block, shard);
         nextEntry = block.rank(from);
     }
 
     private ShardReader.Chunk read(int firstBlock) {
-        return shard.read(store, firstBlock, shard.chunkEnd(firstBlock, endBlock, chunkBytes), Buffers::take);
+        if (shard.inMemory()) {
+            return shard.read(store, firstBlock, endBlock);
+        }
+        MergeBuffer.Region region = regions.get(chunksRead++ % regions.size());
+        int end = shard.chunkEnd(firstBlock, endBlock, region.length());
+        // A block of very long keys may be larger than the region.
+        return shard.bytesOf(firstBlock, end) > region.length()
+                ? shard.read(store, firstBlock, end)
+                : shard.readInto(store, firstBlock, end, region.bytes(), region.start());
     }
 }

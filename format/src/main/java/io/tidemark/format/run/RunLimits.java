@@ -4,12 +4,12 @@ package io.tidemark.format.run;
  * The sizes that bound memory. Tests shrink them, to reach every boundary with few rows.
  *
  * @param sortBytes for rows that wait to be sorted; more rows than fit are sorted in parts
- * @param mergeReadBytes for one round of reads from all of a merge's inputs; the next round is read ahead
+ * @param mergeReadBytes for the bytes of all of a merge's inputs; more than fit are read in turns
  * @param blockEntries of the sorted layout; a hash block holds half as many
  * @param wholeShardBytes up to this size a shard is read and cached in one piece
  * @param writeBytes for one write to the store
  */
 record RunLimits(
         long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes, int writeBytes) {
-    static final RunLimits DEFAULT = new RunLimits(400L << 20, 96 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10, 1 << 20);
+    static final RunLimits DEFAULT = new RunLimits(400L << 20, 64 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10, 1 << 20);
 }

@@ -3,9 +3,12 @@ package io.tidemark.format.run;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -15,7 +18,7 @@ import java.util.stream.IntStream;
  */
 public final class RunMerger {
     private static final int PARALLEL_READS = 16;
-    private static final int MAX_CHUNK_BYTES = 8 << 20;
+    private static final int LEAST_SHARE_OF_READ_BYTES = 4;
     private static final int MIN_WINDOW_BLOCKS = 8;
     private static final int INPUTS_PER_WINDOW_BLOCK = 16;
 
@@ -43,11 +46,23 @@ public final class RunMerger {
     public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
         try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, false)) {
             Workspace workspace = Workspace.take(layout, limits, writer);
-            moveWindows(open(layout, range, workspace), range, workspace);
+            List<MergeCursor> cursors = open(layout, range, workspace);
+            MergeBuffer buffer = new MergeBuffer(
+                    cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(cursors.size()));
+            moveWindows(readEach(cursors.size(), number -> cursors.get(number).start(buffer)), range, workspace);
+            cursors.forEach(MergeCursor::end);
+            buffer.giveBack();
             workspace.finish();
             writer.endShard();
             return writer.shards();
         }
+    }
+
+    /** More than the least only where that spares costly requests. */
+    private int readBudget(int inputs) {
+        long ample = Math.max(
+                limits.mergeReadBytes() / LEAST_SHARE_OF_READ_BYTES, 2L * inputs * store.worthwhileReadBytes());
+        return (int) Math.min(ample, limits.mergeReadBytes());
     }
 
     private static void moveWindows(List<MergeCursor> cursors, RangeMerge range, Workspace workspace) {
@@ -69,16 +84,24 @@ public final class RunMerger {
         List<Source> sources = range.inputs().stream()
                 .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
                 .toList();
-        int chunkBytes = Math.min(MAX_CHUNK_BYTES, limits.mergeReadBytes() / Math.max(1, sources.size()));
         List<Block> blocks = workspace.blocks(sources.size());
-        return scheduler.map(IntStream.range(0, sources.size()).boxed().toList(), PARALLEL_READS, number -> {
+        return readEach(sources.size(), number -> {
             Source source = sources.get(number);
             ShardReader shard = range.isOnlyRange()
                     ? ShardReader.openOnce(store, cache, limits, layout, source.address())
                     : ShardReader.open(store, cache, limits, layout, source.address());
-            return new MergeCursor(
-                    store, scheduler, shard, source.renumbering(), range, chunkBytes, blocks.get(number));
+            return new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
         });
+    }
+
+    /** The tasks of a merge start together, and would all ask the same few machines if they began with the same input. */
+    private List<MergeCursor> readEach(int inputs, IntFunction<MergeCursor> read) {
+        int shift = inputs > PARALLEL_READS ? scheduler.random().nextInt(inputs) : 0;
+        List<Integer> order =
+                IntStream.range(0, inputs).mapToObj(i -> (i + shift) % inputs).toList();
+        List<MergeCursor> cursors = new ArrayList<>(scheduler.map(order, PARALLEL_READS, read::apply));
+        Collections.rotate(cursors, shift);
+        return cursors;
     }
 
     private static void offer(PriorityQueue<BlockStart> starts, MergeCursor cursor, int block) {

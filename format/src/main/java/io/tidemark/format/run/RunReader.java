@@ -183,7 +183,7 @@ public final class RunReader {
         Directory directory = shard.directory();
         if (shard.inMemory()
                 || directory.start(stretch.to()) - directory.start(stretch.from()) > MAX_CACHED_READ_BYTES) {
-            return shard.read(store, stretch.from(), stretch.to(), byte[]::new);
+            return shard.read(store, stretch.from(), stretch.to());
         }
         ChunkKey key = new ChunkKey(shard.slice(), directory.checksum(), stretch.from(), stretch.to());
         return cache.get(

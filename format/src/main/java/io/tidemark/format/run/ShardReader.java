@@ -7,7 +7,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.Arrays;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks of one shard. It holds the directory, and all the bytes of a small shard. */
@@ -112,16 +111,22 @@ public final class ShardReader {
         return Search.first(from + 1, to, end -> directory.start(end + 1) - directory.start(from) > maxBytes);
     }
 
-    /** @param buffers gives an array of at least the wanted length; not asked if the shard is in memory */
-    Chunk read(ObjectStore store, int from, int to, IntFunction<byte[]> buffers) {
+    Chunk read(ObjectStore store, int from, int to) {
         if (whole != null) {
             return whole;
         }
+        return readInto(store, from, to, new byte[bytesOf(from, to)], 0);
+    }
+
+    int bytesOf(int fromBlock, int toBlock) {
+        return directory.start(toBlock) - directory.start(fromBlock);
+    }
+
+    /** As {@link #read}, into an array that others use too, from that offset on. */
+    Chunk readInto(ObjectStore store, int from, int to, byte[] bytes, int start) {
         int offset = directory.start(from);
-        int length = directory.start(to) - offset;
-        byte[] bytes = buffers.apply(length);
-        store.read(slice.slice(offset, length), null, bytes, 0);
-        return checked(new Chunk(bytes, offset, from, to));
+        store.read(slice.slice(offset, directory.start(to) - offset), null, bytes, start);
+        return checked(new Chunk(bytes, offset - start, from, to));
     }
 
     /** As {@link #read}, through the store's cache if it has one. */

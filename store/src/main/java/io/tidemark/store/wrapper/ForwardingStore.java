@@ -85,6 +85,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public int worthwhileReadBytes() {
+        return inner.worthwhileReadBytes();
+    }
+
+    @Override
     public String uriOf(String location) {
         return inner.uriOf(location);
     }

@@ -21,6 +21,11 @@ public final class NearStore extends ForwardingStore {
     }
 
     @Override
+    public int worthwhileReadBytes() {
+        return 32 << 10;
+    }
+
+    @Override
     public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
         return IN_TURN.read(inner, excerpt.etag(), excerpt.parts(), scheduler);
     }
