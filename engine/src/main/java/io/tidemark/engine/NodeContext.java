@@ -15,7 +15,8 @@ public record NodeContext(
         Transport transport,
         MeterRegistry metrics,
         Settings settings,
-        RunWriter runWriter) {
+        RunWriter runWriter,
+        PieceExchange pieces) {
     private static final long MOST_KEPT_PIECE_BYTES = 384 << 20;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
@@ -37,7 +38,8 @@ public record NodeContext(
                         store,
                         scheduler,
                         new ParquetFiles(store, scheduler, cache),
-                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3)));
+                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3 * 2)),
+                new PieceExchange(null));
     }
 
     /** Has sort buffers of its own. */
@@ -49,7 +51,14 @@ public record NodeContext(
                 transport,
                 metrics,
                 settings,
-                runWriter.on(other, new ParquetFiles(other, scheduler, cache)));
+                runWriter.on(other, new ParquetFiles(other, scheduler, cache)),
+                pieces);
+    }
+
+    /** For a worker that serves its pieces to others at this URL. */
+    public NodeContext reachableAt(String url) {
+        return new NodeContext(
+                scheduler, store, cache, transport, metrics, settings, runWriter, new PieceExchange(url));
     }
 
     public ParquetFiles parquet() {

@@ -160,7 +160,8 @@ public final class Node implements AutoCloseable {
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
-            Worker worker = new Worker(context, name, options.slots());
+            Worker worker = new Worker(context.reachableAt(url), name, options.slots(remote));
+            routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();
         }

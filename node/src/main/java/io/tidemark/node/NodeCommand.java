@@ -48,7 +48,7 @@ public final class NodeCommand implements Callable<Integer> {
                 (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
         Node node;
         try {
-            if (options.role.works() && options.slots() > 1) {
+            if (options.role.works() && options.slots(false) > 1) {
                 Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
             }
             node = Node.start(options);

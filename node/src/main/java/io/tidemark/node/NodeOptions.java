@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
 /** How a node runs: the options of the {@code node} command. */
 public final class NodeOptions {
     private static final long HEAP_BYTES_PER_SLOT = 900L << 20;
+    /** One task computes while the other waits for the store. */
+    private static final int SLOTS_PER_CORE_WITH_REMOTE_STORE = 2;
 
     @Option(
             names = "--store",
@@ -70,7 +72,7 @@ public final class NodeOptions {
 
     @Option(
             names = "--slots",
-            description = "Tasks that a worker runs at once. Default: one a core, as the heap allows.")
+            description = "Tasks that a worker runs at once. Default: one a core, or two with S3, as the heap allows.")
     private @Nullable Integer slots;
 
     @Option(names = "--cache-mib", paramLabel = "MIB", description = "Memory for caches. Default: a share of the heap.")
@@ -105,8 +107,8 @@ public final class NodeOptions {
         return this;
     }
 
-    public static int slotsFor(int cores, long heapBytes) {
-        return Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 1, cores);
+    public static int slotsFor(int wanted, long heapBytes) {
+        return Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 1, wanted);
     }
 
     StoreConfig storeConfig() {
@@ -129,12 +131,13 @@ public final class NodeOptions {
         return security.load(environment);
     }
 
-    int slots() {
+    int slots(boolean remoteStore) {
         if (slots != null && slots < 1) {
             throw ErrorCode.INVALID.error("Invalid number of slots " + slots + ": it must be at least 1");
         }
         Runtime runtime = Runtime.getRuntime();
-        return Objects.requireNonNullElse(slots, slotsFor(runtime.availableProcessors(), runtime.maxMemory()));
+        int wanted = runtime.availableProcessors() * (remoteStore ? SLOTS_PER_CORE_WITH_REMOTE_STORE : 1);
+        return Objects.requireNonNullElse(slots, slotsFor(wanted, runtime.maxMemory()));
     }
 
     /** A worker's heap is mostly for sorting. */

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.run.RunMerger;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
 import io.tidemark.store.MemoryStore;
@@ -69,8 +70,9 @@ final class WarmUp {
 
     private long build(IndexSpec index, List<ParquetSource> files) {
         List<Run> pieces = List.of(piece(index, files), piece(index, files.subList(0, 1)));
+        RunMerger merger = new RunMerger(writer.storeWithKeptPieces(), scheduler, cache);
         long entries = MergePlan.ranges(pieces, MergePlan.cuts(index.layout(), pieces, RANGES)).stream()
-                .flatMap(range -> writer.merger(cache).merge(index.layout(), range, this::newLocation).stream())
+                .flatMap(range -> merger.merge(index.layout(), range, this::newLocation).stream())
                 .mapToLong(Shard::entries)
                 .sum();
         store.delete(store.list("runs/", Integer.MAX_VALUE).stream()

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,36 @@ class SecurityTest {
         api.with("Authorization", "Bearer " + TOKEN.toUpperCase(Locale.ROOT))
                 .get("/v1/tables")
                 .fails(401, "unauthorized");
+    }
+
+    @Test
+    void workersExchangePiecesOverTlsWithTheToken() throws Exception {
+        Path keys = selfSignedKeyStore();
+        String[] options = {
+            "--tls-keystore", keys.toString(), "--tls-truststore", keys.toString(), "--set", "task_rows=16"
+        };
+        HttpClient client = HttpClient.newBuilder()
+                .sslContext(Tls.trusting(keys, PASSWORD.toCharArray()))
+                .build();
+        Map<String, String> token = Map.of("Authorization", "Bearer " + TOKEN);
+        List<Api> nodes = Stream.of("server", "worker", "worker")
+                .map(role ->
+                        new Api(client, cluster.start(role, SECRETS, options).url(), token))
+                .toList();
+        Api table = nodes.getFirst().createTable("t", "", "n int");
+        IntStream.range(0, 12).forEach(_ -> table.write("n\n" + "1\n2\n3\n4\n".repeat(4)));
+        Api.eventually()
+                .until(() -> nodes.getFirst().get("/v1/nodes").ok().get("nodes").size() == 3);
+
+        table.buildIndex("i", "n");
+        assertThat(table.lookup("i", "{'equals': 1}").rows()).hasSize(48);
+        assertThat(nodes.stream()
+                        .mapToLong(node -> node.get("/v1/stats")
+                                .ok()
+                                .get("bytes_from_peers")
+                                .asLong())
+                        .sum())
+                .isPositive();
     }
 
     @Test

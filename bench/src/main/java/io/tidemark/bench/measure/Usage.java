@@ -4,6 +4,7 @@ package io.tidemark.bench.measure;
  * What nodes used. Memory is the peak since each process started.
  *
  * @param busiestServerCoreSeconds usually the sequencer's
+ * @param bytesFromPeers pieces that merges read from other workers, and not from the store
  * @param backfillRows the rows of all sorting tasks that began, finished or not
  */
 public record Usage(
@@ -15,4 +16,5 @@ public record Usage(
         long storeRequests,
         long storeBytesRead,
         long storeBytesWritten,
+        long bytesFromPeers,
         long backfillRows) {}

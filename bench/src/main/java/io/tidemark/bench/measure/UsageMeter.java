@@ -52,6 +52,7 @@ public final class UsageMeter {
                 (long) growth(all, "/store/requests").sum(),
                 (long) growth(all, "/store/bytes_read").sum(),
                 (long) growth(all, "/store/bytes_written").sum(),
+                (long) growth(all, "/bytes_from_peers").sum(),
                 (long) growth(all, "/backfill_rows").sum());
     }
 

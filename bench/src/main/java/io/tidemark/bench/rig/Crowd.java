@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.PieceExchange;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.worker.Worker;
@@ -54,7 +55,14 @@ public final class Crowd implements AutoCloseable {
             RunWriter runs = new RunWriter(own, scheduler, new ParquetFiles(own, scheduler, cache));
             Worker worker = new Worker(
                     new NodeContext(
-                            scheduler, own, cache, transport, new SimpleMeterRegistry(), Settings.DEFAULT, runs),
+                            scheduler,
+                            own,
+                            cache,
+                            transport,
+                            new SimpleMeterRegistry(),
+                            Settings.DEFAULT,
+                            runs,
+                            new PieceExchange(null)),
                     "crowd-" + i,
                     1);
             members.add(new Member(worker, http, dead));

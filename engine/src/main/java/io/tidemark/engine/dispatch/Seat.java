@@ -17,6 +17,10 @@ final class Seat {
     final Map<Long, Lease> leases = new LinkedHashMap<>();
     long sequence = -1;
     int slots;
+
+    @Nullable
+    String url;
+
     long heardNanos;
     long restUntilNanos;
     Pace toldPace = Pace.UNLIMITED;
@@ -29,11 +33,23 @@ final class Seat {
     }
 
     boolean hasRoom(Lane lane) {
-        boolean quick = lane == Lane.QUICK;
+        return lane == Lane.QUICK
+                ? leases.size() - busySlots() < Math.max(LEAST_QUICK_TASKS, slots)
+                : busySlots() < slots;
+    }
+
+    long busySlots() {
         return leases.values().stream()
-                        .filter(lease -> (lease.ticket().group.lane == Lane.QUICK) == quick)
-                        .count()
-                < (quick ? Math.max(LEAST_QUICK_TASKS, slots) : slots);
+                .filter(lease -> lease.ticket().group.lane != Lane.QUICK)
+                .count();
+    }
+
+    /** The time for which the pace held a task since the last poll does not count towards its being slow. */
+    void excuse(Map<Lane, Double> heldShares, long nowNanos) {
+        for (Lease lease : leases.values()) {
+            long nanos = Math.min(nowNanos - heardNanos, nowNanos - lease.startNanos());
+            lease.ticket().waitedSinceNanos += (long) (nanos * heldShares.getOrDefault(lease.ticket().group.lane, 0.0));
+        }
     }
 
     boolean needsTelling(Pace pace) {

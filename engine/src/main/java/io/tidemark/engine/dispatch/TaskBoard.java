@@ -19,8 +19,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,15 @@ public final class TaskBoard {
     private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
     /** The others hear of a new pace within a second anyway. */
     private static final int MOST_TOLD_AT_ONCE = 64;
+
+    /**
+     * A worker's slots share its cores and its network, so a build's last tasks end sooner when spread evenly. Those that
+     * the emptier workers have not taken by the next review go to any.
+     */
+    private enum Share {
+        FAIR,
+        ANY
+    }
 
     private final Scheduler scheduler;
     private final Map<Lane, Deque<Ticket>> queues = new TreeMap<>();
@@ -63,15 +74,21 @@ public final class TaskBoard {
     public CompletableFuture<Result> submit(Task<?> task, TaskGroup group) {
         Ticket ticket = new Ticket(group, task);
         synchronized (this) {
+            group.submitted++;
             ticket.queued = true;
             if (group.brief) {
                 queue(group.lane).addFirst(ticket);
             } else {
                 queue(group.lane).addLast(ticket);
             }
-            dispatch();
+            dispatch(Share.FAIR);
         }
         return ticket.result;
+    }
+
+    /** Says that the group gets no more tasks, so that its last ones are run again sooner. */
+    public synchronized void seal(TaskGroup group) {
+        group.sealed = true;
     }
 
     public Message.Assignments poll(Message.Poll poll) {
@@ -85,6 +102,8 @@ public final class TaskBoard {
             seat.sequence = poll.sequence();
             slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
+            seat.url = poll.url();
+            seat.excuse(poll.held(), scheduler.nanoTime());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
             poll.held().forEach((lane, share) -> governor.held(lane, share, scheduler.nanoTime()));
@@ -93,7 +112,7 @@ public final class TaskBoard {
                     .filter(id -> !poll.running().contains(id))
                     .toList()
                     .forEach(id -> giveUp(seat, id));
-            fill(seat);
+            fill(seat, Share.FAIR);
         }
         scheduler.awaitDone(reply, POLL_WAIT);
         Pace pace;
@@ -125,12 +144,12 @@ public final class TaskBoard {
             if (maybeTheWorker && ++ticket.failures < MAX_FAILURES) {
                 seat.restUntilNanos = scheduler.nanoTime() + REST_AFTER_FAILURE_NANOS;
                 giveUp(seat, report.task());
-                dispatch();
+                dispatch(Share.ANY);
                 return;
             }
             ticket.group.finished(scheduler.nanoTime() - lease.startNanos());
             release(seat, report.task());
-            fill(seat);
+            fill(seat, Share.FAIR);
         }
         ticket.result.complete(report.result());
     }
@@ -147,8 +166,7 @@ public final class TaskBoard {
                 if (ticket.running < MAX_COPIES
                         && !ticket.queued
                         && seats.size() > 1
-                        && !governor.limits(ticket.group.lane, now)
-                        && ticket.group.slow(now - ticket.lastStartNanos)) {
+                        && ticket.group.slow(now - ticket.waitedSinceNanos)) {
                     ticket.queued = true;
                     queue(ticket.group.lane).addLast(ticket);
                 }
@@ -161,12 +179,21 @@ public final class TaskBoard {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
         usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
-        dispatch();
+        dispatch(Share.FAIR);
+        dispatch(Share.ANY);
         announcePace();
     }
 
     public synchronized List<String> workers() {
         return List.copyOf(seats.keySet());
+    }
+
+    /** Of the workers that are polling and serve their pieces. */
+    public synchronized Set<String> workerUrls() {
+        return seats.values().stream()
+                .map(seat -> seat.url)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 
     public synchronized int slots() {
@@ -231,25 +258,25 @@ public final class TaskBoard {
     }
 
     /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
-    private void dispatch() {
+    private void dispatch(Share share) {
         for (Seat seat : seats.values()) {
             if (queues.values().stream().allMatch(Deque::isEmpty)) {
                 return;
             }
-            fill(seat);
+            fill(seat, share);
         }
     }
 
-    private void fill(Seat seat) {
+    private void fill(Seat seat, Share share) {
         long now = scheduler.nanoTime();
         CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
         if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
             return;
         }
         Map<Long, Ticket> given = new LinkedHashMap<>();
-        for (Ticket ticket = next(seat); ticket != null; ticket = next(seat)) {
+        for (Ticket ticket = next(seat, share); ticket != null; ticket = next(seat, share)) {
             ticket.running++;
-            ticket.lastStartNanos = now;
+            ticket.waitedSinceNanos = now;
             count(ticket.group.lane, 1);
             seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);
@@ -275,12 +302,20 @@ public final class TaskBoard {
         return governor.limits(Lane.BUILD, now) || governor.upkeepIsBehind(now) ? 1 : BUILD_SLOTS_PER_UPKEEP_SLOT;
     }
 
-    private @Nullable Ticket next(Seat seat) {
+    private boolean hasItsShare(Seat seat) {
+        long tasks = running(Lane.BUILD) + running(Lane.UPKEEP) + queued(Lane.BUILD);
+        return seat.busySlots() * slots >= tasks * seat.slots;
+    }
+
+    private @Nullable Ticket next(Seat seat, Share share) {
         boolean upkeepIsOwed = running(Lane.UPKEEP) * buildSlotsPerUpkeepSlot() < running(Lane.BUILD);
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
             if (queue(lane).isEmpty() || running(lane) >= allowedTasks(lane) || !seat.hasRoom(lane)) {
+                continue;
+            }
+            if (lane == Lane.BUILD && share == Share.FAIR && hasItsShare(seat)) {
                 continue;
             }
             for (Iterator<Ticket> waiting = queue(lane).iterator(); waiting.hasNext(); ) {

@@ -5,12 +5,18 @@ import java.time.Duration;
 
 /** Tasks of a like size, whose usual duration shows which one is slow. Guarded by the board. */
 public final class TaskGroup {
-    private static final int SLOW_FACTOR = 3;
+    private static final double SLOW_FACTOR = 3;
+    /** Slots are idle by then, and everything waits for these tasks. */
+    private static final double SLOW_FACTOR_OF_LAST_TASKS = 1.25;
+
+    private static final int TASKS_PER_LAST_TASK = 8;
     private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
     final Lane lane;
     final boolean brief;
+    long submitted;
+    boolean sealed;
     private long finished;
     private long totalNanos;
 
@@ -30,7 +36,11 @@ public final class TaskGroup {
     }
 
     boolean slow(long nanos) {
+        if (finished == 0) {
+            return nanos > UNKNOWN_SLOW_NANOS;
+        }
+        boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
         return nanos
-                > (finished == 0 ? UNKNOWN_SLOW_NANOS : Math.max(MIN_SLOW_NANOS, SLOW_FACTOR * totalNanos / finished));
+                > Math.max(MIN_SLOW_NANOS, (last ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR) * totalNanos / finished);
     }
 }

@@ -11,7 +11,9 @@ final class Ticket {
     final Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
     int running;
-    long lastStartNanos;
+    /** The start of its last copy, put off by the time for which the pace has held it. */
+    long waitedSinceNanos;
+
     int failures;
     boolean queued;
 

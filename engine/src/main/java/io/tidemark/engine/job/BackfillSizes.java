@@ -27,7 +27,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
 
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft) {
-        long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, 2L * Math.max(AMPLE_FAN, slots));
+        long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
         long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.

@@ -17,7 +17,10 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,13 +75,16 @@ final class Build {
             Backfill progress = current().backfill().divided()
                     ? term.confirmedState().index(index.id()).backfill()
                     : divide(job);
-            SegmentBackfill segments = new SegmentBackfill(term, job, index, new Pacer(term, index.id()));
-            // Two at least, so that one's last slow tasks overlap with the next one's first.
-            int atOnce = 2 + term.board().slots() / SLOTS_PER_SEGMENT;
-            term.scheduler().map(List.copyOf(progress.segments().values()), atOnce, segment -> {
-                segments.run(segment);
-                return segment;
-            });
+            Pacer pacer = new Pacer(term, index.id());
+            // Segments are queued in turn, so that while one waits for its last tasks, the next has work for the slots.
+            Deque<CompletableFuture<?>> begun = new ArrayDeque<>();
+            for (Segment segment : progress.segments().values()) {
+                while (begun.size() >= 2 + term.board().slots() / SLOTS_PER_SEGMENT) {
+                    job.await(begun.remove());
+                }
+                begun.add(job.vital(new SegmentBackfill(term, job, index, pacer).start(segment)));
+            }
+            begun.forEach(job::await);
         }
     }
 

@@ -3,10 +3,11 @@ package io.tidemark.engine.job;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 
-/** Cuts lists into consecutive groups. */
+/** Cuts lists into consecutive groups, and orders those. */
 final class Groups {
     private Groups() {}
 
@@ -42,6 +43,16 @@ final class Groups {
             }
         }
         return items;
+    }
+
+    /** The same items, with the marked ones spread evenly from the start on. Each kind keeps its order. */
+    static <T> List<T> spread(List<T> items, Predicate<T> isMarked) {
+        List<T> marked = items.stream().filter(isMarked).toList();
+        List<T> all = new ArrayList<>(items.stream().filter(isMarked.negate()).toList());
+        for (int i = 0; i < marked.size(); i++) {
+            all.add((int) ((long) i * items.size() / marked.size()), marked.get(i));
+        }
+        return all;
     }
 
     static <T> List<List<T>> ofSize(List<T> items, int size) {

@@ -11,6 +11,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The two kinds of index task, for backfill, debt and merging alike. */
 final class IndexTasks {
@@ -20,6 +21,16 @@ final class IndexTasks {
 
     static CompletableFuture<Run> index(
             Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
+        return index(job, group, index, files, purpose, _ -> {});
+    }
+
+    static CompletableFuture<Run> index(
+            Job job,
+            TaskGroup group,
+            IndexSpec index,
+            List<DataFile> files,
+            IndexFiles.Purpose purpose,
+            Consumer<Shards> onWritten) {
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
         int[] rows = files.stream().mapToInt(DataFile::rows).toArray();
         CompletableFuture<Shards> shards = files.isEmpty()
@@ -28,13 +39,17 @@ final class IndexTasks {
                         new IndexFiles(
                                 index, files.stream().map(DataFile::source).toList(), purpose, job.output()),
                         group);
-        return shards.thenApply(written -> new Run(ids, rows, written.list()));
+        return shards.thenApply(written -> {
+            onWritten.accept(written);
+            return new Run(ids, rows, written.list());
+        });
     }
 
-    static CompletableFuture<List<Shard>> merge(Job job, TaskGroup group, IndexSpec index, RangeMerge range) {
+    static CompletableFuture<List<Shard>> merge(
+            Job job, TaskGroup group, IndexSpec index, RangeMerge range, List<String> keepers) {
         return range.inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : job.run(new MergeRange(index.layout(), range, job.output()), group)
+                : job.run(new MergeRange(index.layout(), range, keepers, job.output()), group)
                         .thenApply(Shards::list);
     }
 

@@ -138,7 +138,7 @@ final class RunUpkeep {
                 inputs,
                 Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
-                .map(range -> IndexTasks.merge(job, tasks, index, range))
+                .map(range -> IndexTasks.merge(job, tasks, index, range, List.of()))
                 .toList());
         return Run.merged(inputs, shards.stream().flatMap(List::stream).toList());
     }

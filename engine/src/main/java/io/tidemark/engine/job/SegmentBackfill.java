@@ -16,7 +16,9 @@ import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,13 +31,14 @@ final class SegmentBackfill {
     private static final double MERGE_COST = 0.05;
 
     /** {@code begun} is the run so far of a file that is sorted in steps. */
-    private record Gap(long fromId, long toId, @Nullable Run begun) {}
+    private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles) {}
 
     private final Term term;
     private final Job job;
     private final IndexSpec index;
     private final Pacer pacer;
     private final SteppedSort steps;
+    private final PieceKeepers keepers = new PieceKeepers();
 
     SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
         this.term = term;
@@ -45,22 +48,32 @@ final class SegmentBackfill {
         this.steps = new SteppedSort(term, job, index, pacer);
     }
 
-    /** Returns once the last record is submitted. */
-    void run(Segment segment) {
-        merge(segment.cuts() == null ? sortAndCut(segment) : segment);
+    /** Returns when all the sorting is queued. The future completes once the segment's last record is submitted. */
+    CompletableFuture<?> start(Segment segment) {
+        if (segment.cuts() != null) {
+            return term.scheduler().start(() -> merge(segment));
+        }
+        long rows = retainedRows(segment.fromId(), segment.toId());
+        List<CompletableFuture<Run>> sorting = queueSorting(segment, rows);
+        return term.scheduler().start(() -> merge(cut(segment, rows, sorting)));
     }
 
-    private Segment sortAndCut(Segment segment) {
-        long rows = retainedRows(segment.fromId(), segment.toId());
+    private List<CompletableFuture<Run>> queueSorting(Segment segment, long rows) {
         TaskGroup group = new TaskGroup(Lane.BUILD);
-        List<CompletableFuture<Run>> sorting = new ArrayList<>();
-        for (Gap gap : unsorted(segment, rows)) {
-            sorting.add(job.vital(sortInTime(segment, gap, group).thenApply(run -> {
+        Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
+        // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
+        for (Gap gap : Groups.spread(unsorted(segment, rows), Gap::manyFiles)) {
+            sorting.put(gap.fromId(), job.vital(sortInTime(segment, gap, group).thenApply(run -> {
                 job.record(new PieceSorted(
                         index.id(), segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), run)));
                 return run;
             })));
         }
+        term.board().seal(group);
+        return List.copyOf(sorting.values());
+    }
+
+    private Segment cut(Segment segment, long rows, List<CompletableFuture<Run>> sorting) {
         List<Run> pieces = Stream.concat(
                         segment.pieces().values().stream()
                                 .filter(piece -> !piece.partial())
@@ -93,7 +106,7 @@ final class SegmentBackfill {
         for (Segment.Piece done : segment.pieces().values()) {
             divide(from, done.fromId(), segmentRows, gaps);
             if (done.partial()) {
-                gaps.add(new Gap(done.fromId(), done.toId(), done.run()));
+                gaps.add(new Gap(done.fromId(), done.toId(), done.run(), false));
             }
             from = done.toId();
         }
@@ -125,7 +138,11 @@ final class SegmentBackfill {
             next += group.size();
             long end = next == files.size() ? toId : files.get(next).id();
             long rows = group.stream().mapToLong(DataFile::rows).sum();
-            gaps.add(new Gap(start, end, stepped ? new Run(new long[0], new int[0], List.of()) : null));
+            gaps.add(new Gap(
+                    start,
+                    end,
+                    stepped ? new Run(new long[0], new int[0], List.of()) : null,
+                    group.size() > mostFiles / 2));
             rowsLeft -= rows;
             start = end;
         }
@@ -145,12 +162,14 @@ final class SegmentBackfill {
     private CompletableFuture<Run> sort(Gap gap, Purpose purpose, TaskGroup group) {
         List<DataFile> files =
                 term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
-        return IndexTasks.index(job, group, index, files, purpose).exceptionallyCompose(failure -> {
-            boolean someExpired = files.stream().anyMatch(file -> !term.state().retains(file.id()));
-            return failure.getCause() instanceof DamagedObjectException && someExpired
-                    ? sort(gap, purpose, group)
-                    : CompletableFuture.failedFuture(failure);
-        });
+        return IndexTasks.index(job, group, index, files, purpose, keepers::note)
+                .exceptionallyCompose(failure -> {
+                    boolean someExpired =
+                            files.stream().anyMatch(file -> !term.state().retains(file.id()));
+                    return failure.getCause() instanceof DamagedObjectException && someExpired
+                            ? sort(gap, purpose, group)
+                            : CompletableFuture.failedFuture(failure);
+                });
     }
 
     private void merge(Segment segment) {
@@ -167,15 +186,18 @@ final class SegmentBackfill {
         List<RangeMerge> ranges = MergePlan.ranges(segment.pieceRuns(), cuts.points());
         double costOfRange = MERGE_COST * IndexTasks.coveredRows(segment.pieceRuns()) / ranges.size();
         TaskGroup group = new TaskGroup(Lane.BUILD);
+        keepers.retainAll(term.board().workerUrls());
         List<CompletableFuture<Void>> merging = new ArrayList<>();
         for (int number : IntStream.range(0, ranges.size())
                 .filter(i -> !segment.ranges().containsKey(i))
                 .toArray()) {
             pacer.pay(job, costOfRange);
-            merging.add(job.vital(IndexTasks.merge(job, group, index, ranges.get(number))
+            RangeMerge range = ranges.get(number);
+            merging.add(job.vital(IndexTasks.merge(job, group, index, range, keepers.of(range))
                     .thenAccept(shards -> job.record(
                             new RangeMerged(index.id(), segment.fromId(), cuts.instant(), number, shards)))));
         }
+        term.board().seal(group);
         job.awaitAll(merging);
     }
 

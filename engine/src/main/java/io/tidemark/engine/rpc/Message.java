@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes say to servers. Commands and tasks travel inside, already encoded. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -33,9 +34,15 @@ public sealed interface Message {
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
      * @param held for the lanes of those tasks, the share of the last moments for which the pace was the limit
+     * @param url where other workers can ask it for its pieces, if they can
      */
-    record Poll(String worker, long sequence, int slots, Set<Long> running, Map<Lane, Double> held)
-            implements Message {}
+    record Poll(
+            String worker,
+            long sequence,
+            int slots,
+            Set<Long> running,
+            Map<Lane, Double> held,
+            @Nullable String url) implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
 

@@ -28,7 +28,10 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        return new Shards(node.runWriter().index(index, files, purpose == Purpose.PIECE, output.names(node, "run")));
+        boolean piece = purpose == Purpose.PIECE;
+        return new Shards(
+                node.runWriter().index(index, files, piece, output.names(node, "run")),
+                piece ? node.pieces().url() : null);
     }
 
     @Override

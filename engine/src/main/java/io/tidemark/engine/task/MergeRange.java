@@ -3,12 +3,31 @@ package io.tidemark.engine.task;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RangeMerge;
+import io.tidemark.format.run.RunMerger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Merges one key range of several runs. */
-public record MergeRange(Layout layout, RangeMerge range, Output output) implements Task<Shards> {
+/**
+ * Merges one key range of several runs.
+ *
+ * @param keepers for each input, the URL of a worker that may have it in memory, or the empty string; or none at all
+ */
+public record MergeRange(Layout layout, RangeMerge range, List<String> keepers, Output output) implements Task<Shards> {
     @Override
     public Shards run(NodeContext node) {
-        return new Shards(node.runWriter().merger(node.cache()).merge(layout, range, output.names(node, "run")));
+        Map<String, String> byLocation = new HashMap<>();
+        for (int i = 0; i < keepers.size(); i++) {
+            String keeper = keepers.get(i);
+            if (!keeper.isEmpty()) {
+                range.inputs()
+                        .get(i)
+                        .shards()
+                        .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
+            }
+        }
+        RunMerger merger = new RunMerger(node.pieces().storeFor(node, byLocation), node.scheduler(), node.cache());
+        return new Shards(merger.merge(layout, range, output.names(node, "run")));
     }
 
     @Override

@@ -47,6 +47,10 @@ final class Lanes {
         return shares;
     }
 
+    NodeContext contextOf(Lane lane) {
+        return Objects.requireNonNull(contexts.get(lane));
+    }
+
     <R> R run(String server, Lane lane, Function<NodeContext, R> work) {
         Running task = new Running(server, lane);
         synchronized (this) {
@@ -54,7 +58,7 @@ final class Lanes {
             setRates();
         }
         try {
-            return work.apply(Objects.requireNonNull(contexts.get(lane)));
+            return work.apply(contextOf(lane));
         } finally {
             synchronized (this) {
                 running.remove(task);

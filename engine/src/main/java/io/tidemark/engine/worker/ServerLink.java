@@ -16,6 +16,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's dealings with one server: polling it, and running and reporting its tasks. */
 final class ServerLink {
@@ -23,6 +25,8 @@ final class ServerLink {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
     private static final Duration SLOT_WAIT = Duration.ofMillis(20);
     private static final int REPORT_ATTEMPTS = 8;
+    private static final Pattern LOOPBACK_URL =
+            Pattern.compile("(?i)https?://(localhost|127\\.[0-9.]+|\\[[0:]+1])(:[0-9]+)?");
 
     private final NodeContext node;
     private final Lifetime lifetime;
@@ -33,6 +37,7 @@ final class ServerLink {
     private final AtomicInteger ownBusySlots = new AtomicInteger();
     private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
     private final Lanes lanes;
+    private final @Nullable String urlForPeers;
     private long sequence;
     private volatile boolean listed = true;
 
@@ -51,6 +56,13 @@ final class ServerLink {
         this.slots = slots;
         this.busySlots = busySlots;
         this.lanes = lanes;
+        // To the workers of a server on another machine, a loopback address would mean some other process.
+        String own = node.pieces().url();
+        this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
+    }
+
+    private static boolean onLoopback(String url) {
+        return LOOPBACK_URL.matcher(url).matches();
     }
 
     ServerLink start() {
@@ -71,7 +83,8 @@ final class ServerLink {
                 sequence++,
                 Math.clamp(slots - othersBusy, 1, slots),
                 new TreeSet<>(unreported),
-                lanes.heldShares(url));
+                lanes.heldShares(url),
+                urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
             lanes.setPace(url, reply.pace());

@@ -2,7 +2,9 @@ package io.tidemark.engine.worker;
 
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.PieceExchange;
 import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs tasks for every server in the store's directory. It keeps no state and does not follow any log. */
+/** Runs tasks for every server in the store's directory. It keeps no durable state and does not follow any log. */
 public final class Worker implements AutoCloseable {
     private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration EMPTY_DIRECTORY_INTERVAL = Duration.ofMillis(200);
@@ -41,6 +43,11 @@ public final class Worker implements AutoCloseable {
                 lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
             }
         });
+    }
+
+    /** Answers another worker. */
+    public byte[] handle(byte[] message) {
+        return PieceExchange.answer(lanes.contextOf(Lane.BUILD), message);
     }
 
     @Override

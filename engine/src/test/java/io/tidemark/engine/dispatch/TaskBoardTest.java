@@ -95,7 +95,7 @@ class TaskBoardTest {
                 Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
         List<Long> copiesByMinute = new ArrayList<>();
         for (int second = 1; second <= 240; second++) {
-            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of()))
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of(), null))
                     .tasks()
                     .forEach(task -> ids.add(task.id())));
             pass(Duration.ofSeconds(1));
@@ -107,13 +107,49 @@ class TaskBoardTest {
         assertThat(copiesByMinute).containsExactly(1L, 2L, 3L, 3L);
     }
 
-    private void submit(Lane lane, int tasks) {
+    @Test
+    void aFewTasksAreSpreadOverTheWorkers() {
+        poll("a");
+        poll("b");
+        submit(Lane.BUILD, 6);
+        assertThat(poll("a")).hasSize(3);
+        assertThat(poll("b")).hasSize(3);
+    }
+
+    @Test
+    void theTimeForWhichThePaceHoldsATaskDoesNotMakeItSlow() {
+        submit(Lane.BUILD, 1);
+        Set<Long> running = Set.of(poll("busy").getFirst().id());
+        assertThat(secondsUntilCopied(running, 0.5)).isBetween(118, 123);
+    }
+
+    @Test
+    void theLastTaskOfAGroupIsCopiedSooner() {
+        TaskGroup group = submit(Lane.BUILD, 8);
+        board.seal(group);
+        List<Message.Assignment> all = poll("busy");
+        pass(Duration.ofSeconds(4));
+        finish("busy", all.subList(1, 8));
+        assertThat(secondsUntilCopied(Set.of(all.getFirst().id()), 0)).isEqualTo(2);
+    }
+
+    private int secondsUntilCopied(Set<Long> running, double heldShare) {
+        int seconds = 0;
+        for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
+            board.poll(new Message.Poll("busy", sequence++, 10, running, Map.of(Lane.BUILD, heldShare), null));
+            pass(Duration.ofSeconds(1));
+        }
+        return seconds;
+    }
+
+    private TaskGroup submit(Lane lane, int tasks) {
         TaskGroup group = new TaskGroup(lane);
         IntStream.range(0, tasks).forEach(i -> board.submit(TASK, group));
+        return group;
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of()))
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of(), null))
                 .tasks();
     }
 

@@ -14,10 +14,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store that remembers the last pieces that this process wrote, so that a merge on the same worker need not read them
+ * A store that remembers the last pieces that this process wrote, so that merges need not read them
  * back. It takes over the buffers that were sent, which costs no copy. The store stays the only durable place.
  */
 final class KeptPieces extends ForwardingStore {
+    private static final byte[] NONE = {};
+
     private record Part(String location, long offset, byte[] buffer, int length) {}
 
     private final long budgetBytes;
@@ -56,6 +58,20 @@ final class KeptPieces extends ForwardingStore {
         if (!copy(slice, target, targetOffset)) {
             inner.read(slice, etag, target, targetOffset);
         }
+    }
+
+    /** The slice's bytes, or none unless all of them are here. */
+    synchronized byte[] kept(Slice slice) {
+        NavigableMap<Long, Part> parts = byLocation.get(slice.location());
+        if (parts == null || slice.offset() < parts.firstKey() || slice.length() < 0) {
+            return NONE;
+        }
+        Part last = parts.lastEntry().getValue();
+        if (slice.length() > last.offset() + last.length() - slice.offset()) {
+            return NONE;
+        }
+        byte[] bytes = new byte[(int) slice.length()];
+        return copy(slice, bytes, 0) ? bytes : NONE;
     }
 
     /** Returns false unless all of the slice is here. */

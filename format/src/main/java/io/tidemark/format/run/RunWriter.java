@@ -1,10 +1,10 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -20,7 +20,7 @@ public final class RunWriter {
         this(store, scheduler, parquet, 0);
     }
 
-    /** @param keptPieceBytes memory for the last pieces that it wrote, which its {@link #merger} reads from there */
+    /** @param keptPieceBytes memory for the last pieces that it wrote, which merges then need not read from the store */
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, long keptPieceBytes) {
         this.store = new KeptPieces(store, keptPieceBytes);
         this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT);
@@ -48,8 +48,14 @@ public final class RunWriter {
         return sort.sort(index.layout(), keys, piece, newLocation);
     }
 
-    public RunMerger merger(ReadCache cache) {
-        return new RunMerger(store, scheduler, cache, RunLimits.DEFAULT);
+    /** Reads this writer's last pieces from memory, and all else from its store. */
+    public ObjectStore storeWithKeptPieces() {
+        return store;
+    }
+
+    /** The bytes of a part of one of its last pieces, or none unless all of them are in memory. */
+    public byte[] kept(Slice slice) {
+        return store.kept(slice);
     }
 
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */

@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.PieceExchange;
 import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
@@ -45,7 +46,10 @@ public record ProcessRoutes(
                 .put("heap_used_bytes", ProcessUsage.heapUsedBytes())
                 .put("cache_bytes", cache.usedBytes())
                 .put("backfill_rows", (long)
-                        metrics.registry().counter(IndexFiles.BACKFILL_ROWS).count());
+                        metrics.registry().counter(IndexFiles.BACKFILL_ROWS).count())
+                .put("bytes_from_peers", (long) metrics.registry()
+                        .counter(PieceExchange.BYTES_FROM_PEERS)
+                        .count());
         Map<RequestKind, CountingStore.Count> counts = store.counts();
         stats.putObject("store")
                 .put(

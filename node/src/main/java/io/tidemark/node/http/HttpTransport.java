@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final String PATH = "/internal/v1/call";
+    private static final String WORKER_PATH = "/internal/v1/piece";
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
             .setSocketTimeout(Timeout.DISABLED)
@@ -73,6 +74,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
         return route(PATH, handler);
     }
 
+    public static Route workerRoute(UnaryOperator<byte[]> handler) {
+        return route(WORKER_PATH, handler);
+    }
+
     public static Route route(String path, UnaryOperator<byte[]> handler) {
         return Route.of("POST", path, Lane.INTERNAL, exchange -> {
             Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
@@ -84,6 +89,11 @@ public final class HttpTransport implements Transport, AutoCloseable {
     @Override
     public byte[] call(String url, byte[] message, Duration timeout) {
         return call(url, PATH, message, timeout);
+    }
+
+    @Override
+    public byte[] askWorker(String url, byte[] message, Duration timeout) {
+        return call(url, WORKER_PATH, message, timeout);
     }
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {

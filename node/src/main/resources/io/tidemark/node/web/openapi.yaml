@@ -686,6 +686,7 @@ components:
         heap_used_bytes: {$ref: "#/components/schemas/Long"}
         cache_bytes: {$ref: "#/components/schemas/Long"}
         backfill_rows: {$ref: "#/components/schemas/Long"}
+        bytes_from_peers: {$ref: "#/components/schemas/Long"}
         store:
           type: object
           additionalProperties: false

@@ -96,7 +96,7 @@ public final class Cluster {
     /** The server that wrote the last fence, or the first if none has. */
     public Machine sequencer() {
         String url = oracle.state().leader().url();
-        return url.isEmpty() ? servers.getFirst() : server(url);
+        return url.isEmpty() ? servers.getFirst() : machine(url);
     }
 
     SimulatedProcess newProcess(String name) {
@@ -110,8 +110,18 @@ public final class Cluster {
     NodeContext contextOf(SimulatedProcess process) {
         // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
         ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
-        Transport transport = (url, message, timeout) ->
-                send(process, server(url), "message", timeout, (server, host) -> server.handle(message));
+        Transport transport = new Transport() {
+            @Override
+            public byte[] call(String url, byte[] message, Duration timeout) {
+                return send(process, machine(url), "message", timeout, (server, host) -> server.handle(message));
+            }
+
+            @Override
+            public byte[] askWorker(String url, byte[] message, Duration timeout) {
+                Call call = new Call(process.name(), url, Call.Verb.ASK, "piece");
+                return network.send(process, call, timeout, () -> machine(url).receiveAsWorker(message));
+            }
+        };
         return new NodeContext(process, storeOf(process), cache, transport, new CompositeMeterRegistry(), settings);
     }
 
@@ -125,9 +135,9 @@ public final class Cluster {
                 from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
     }
 
-    private Machine server(String url) {
-        return servers.stream()
-                .filter(server -> server.name().equals(url))
+    private Machine machine(String url) {
+        return machines().stream()
+                .filter(machine -> machine.name().equals(url))
                 .findFirst()
                 .orElseThrow();
     }

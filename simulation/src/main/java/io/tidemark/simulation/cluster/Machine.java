@@ -23,6 +23,7 @@ public final class Machine {
     private SimulatedProcess process;
     private Duration clockError = Duration.ZERO;
     private @Nullable Server server;
+    private @Nullable Worker worker;
     private Runnable shutdown = () -> {};
     private long checkedInstant;
 
@@ -71,7 +72,14 @@ public final class Machine {
     }
 
     <T> CompletableFuture<T> receive(BiFunction<Server, Scheduler, T> request) {
-        Server listening = server;
+        return receive(server, request);
+    }
+
+    CompletableFuture<byte[]> receiveAsWorker(byte[] message) {
+        return receive(worker, (listening, host) -> listening.handle(message));
+    }
+
+    private <N, T> CompletableFuture<T> receive(@Nullable N listening, BiFunction<N, Scheduler, T> request) {
         SimulatedProcess host = process;
         return listening != null && host.alive()
                 ? host.fork(() -> request.apply(listening, host))
@@ -92,7 +100,7 @@ public final class Machine {
             checkedInstant = 0;
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {
-            Worker worker = new Worker(node, name, workerSlots);
+            worker = new Worker(node.reachableAt(name), name, workerSlots);
             start = worker::start;
             shutdown = worker::close;
         }
