@@ -1,0 +1,219 @@
+package io.tidemark.engine.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.command.Commit;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.worker.Worker;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.TailPack;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What settling, compaction and cleanup read, and what of their work outlasts a sequencer. */
+class UpkeepTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int ROWS_PER_COMMIT = 100;
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final Map<String, Server> reachable = new ConcurrentHashMap<>();
+    private final List<Worker> workers = new ArrayList<>();
+    private final Queue<String> reads = new ConcurrentLinkedQueue<>();
+    private final Map<String, CompletableFuture<?>> heldBack = new ConcurrentHashMap<>();
+    private final Map<Long, Long> model = new HashMap<>();
+    private final Random random = new Random(1);
+    /** Each file is a task of its own, and no round begins by itself. */
+    private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
+
+    @AfterEach
+    void stop() {
+        workers.forEach(Worker::close);
+        reachable.values().forEach(Server::close);
+        scheduler.close();
+    }
+
+    @Test
+    void manyWorkersReadEachObjectOfACommitOnce() {
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(4);
+
+        server.execute("t", new Compact(false));
+
+        String uploads = server.table("t").paths().uploads();
+        assertThat(reads.stream().filter(location -> location.startsWith(uploads)))
+                .hasSize(2 * 40)
+                .doesNotHaveDuplicates();
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void aStartingServerReadsPacksInPlaceOfCommits() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
+        TableState state = server.table("t");
+        reads.clear();
+
+        assertThat(scan(startServer("second"))).isEqualTo(model);
+
+        assertThat(reads)
+                .containsOnlyOnceElementsOf(state.tail().packs().values().stream()
+                        .map(TailPack::location)
+                        .toList());
+    }
+
+    @Test
+    void aLostPackCostsNoRow() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
+        store.delete(
+                List.of(server.table("t").tail().packs().firstEntry().getValue().location()));
+
+        assertThat(scan(server)).isEqualTo(model);
+        server.execute("t", new Compact(false));
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void aSuccessorSettlesOnlyTheFilesThatWereLeft() {
+        settings = settings.with(Map.of("settle_keys", String.valueOf(8 * ROWS_PER_COMMIT), "file_rows", "100"));
+        Server first = startWithCommits(8, Retention.DEFAULT);
+        List<DataFile> files = first.table("t").retainedFiles().toList();
+        CompletableFuture<?> release = new CompletableFuture<>();
+        heldBack.put(files.getLast().source().location(), release);
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").file(files.get(6).id()).settledThrough()
+                        >= files.getLast().addedAt());
+        write(first);
+        assertThat(first.table("t").tail().inRound()).isTrue();
+
+        reachable.remove("first").close();
+        reads.clear();
+        release.complete(null);
+        Server second = startServer("second");
+        await().atMost(PATIENCE).until(() -> !second.table("t").tail().inRound());
+
+        assertThat(second.table("t").tail().commits()).hasSize(1);
+        assertThat(reads)
+                .doesNotContainAnyElementsOf(files.subList(0, 7).stream()
+                        .map(file -> file.source().location())
+                        .toList());
+        assertThat(scan(second)).isEqualTo(model);
+    }
+
+    @Test
+    void theHorizonMovesWhileDeletingWaitsForAPin() {
+        settings = settings.with(Map.of("clean_millis", "100"));
+        Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
+        startWorkers(1);
+        long pin = server.execute("t", new ReadPin.Take());
+        server.execute("t", new Compact(true));
+
+        for (int i = 0; i < 3; i++) {
+            long instant = write(server);
+            await().atMost(PATIENCE).until(() -> server.table("t").horizon() >= instant);
+        }
+
+        assertThat(server.table("t").pins()).containsKey(pin);
+    }
+
+    private Server startWithCommits(int commits, Retention retention) {
+        Server server = startServer("first");
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("version", "long", true));
+        server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), retention));
+        for (int i = 0; i < commits; i++) {
+            write(server);
+        }
+        reads.clear();
+        return server;
+    }
+
+    private long write(Server server) {
+        List<Object[]> rows = Stream.generate(() -> new Object[] {random.nextLong(3000), random.nextLong()})
+                .limit(ROWS_PER_COMMIT)
+                .toList();
+        String part = new PartWriter(store, scheduler).write(server.table("t").spec(), PartKind.ROWS, rows.iterator());
+        rows.forEach(row -> model.put((Long) row[0], (Long) row[1]));
+        return server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true));
+    }
+
+    private static Map<Long, Long> scan(Server server) {
+        Map<Long, Long> rows = new HashMap<>();
+        try (Answer answer = server.reader("t").scan(ReadOptions.LATEST)) {
+            answer.forEachRemaining(
+                    row -> assertThat(rows.put((Long) row[0], (Long) row[1])).isNull());
+        }
+        return rows;
+    }
+
+    private Server startServer(String url) {
+        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()));
+        reachable.put(url, server);
+        server.start();
+        return server;
+    }
+
+    private void startWorkers(int count) {
+        for (int i = 0; i < count; i++) {
+            workers.add(new Worker(context(), "worker", 1));
+            workers.getLast().start();
+        }
+    }
+
+    private NodeContext context() {
+        Transport direct = (url, message, timeout) -> Optional.ofNullable(reachable.get(url))
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
+                .handle(message);
+        ObjectStore watched = new ForwardingStore(store) {
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                reads.add(slice.location());
+                Optional.ofNullable(heldBack.get(slice.location())).ifPresent(scheduler::await);
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        return new NodeContext(
+                scheduler, watched, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), settings);
+    }
+}
