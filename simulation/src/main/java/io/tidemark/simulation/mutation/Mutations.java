@@ -76,6 +76,11 @@ final class Mutations {
                     "Settle only the latest files",
                     new Edit("Settling", "snapshot.retainedFiles()", "snapshot.filesAt(snapshot.instant())")),
             new Mutation(
+                    "settle-task",
+                    "Before its round ends, a task advances only the files that it has read",
+                    "Advance all the round's files with the first task",
+                    new Edit("Settling", "group.stream().map(DataFile::id)", "files.stream().map(DataFile::id)")),
+            new Mutation(
                     "settle-debt",
                     "Settling reads the key columns of the record-key index's debt",
                     "Trust the index for those files too",
