@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /** Turns the tail's keys into deletion vectors. */
 final class Settling {
-    /** Every task of a round names all its commits, and reads from each. */
+    /** Every task of a round names all its commits. */
     private static final int MOST_COMMITS = 20_000;
 
     /** A round that begins late takes more keys, because its cost is mostly that of passing over the table. */

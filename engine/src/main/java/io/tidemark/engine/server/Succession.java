@@ -13,6 +13,7 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,8 @@ final class Succession {
     private static final Duration SILENCE = Duration.ofMillis(1250);
     /** A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. */
     private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(8);
+    /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
+    private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -41,6 +44,7 @@ final class Succession {
     private volatile long ownEpoch = -1;
     private long watchedEpoch = -1;
     private long heardNanos;
+    private volatile long repliedNanos;
     private int misses;
     private long slotAtLastMiss;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
@@ -105,6 +109,7 @@ final class Succession {
         if (leader.epoch() != watchedEpoch) {
             watchedEpoch = leader.epoch();
             heardNanos = scheduler.nanoTime();
+            repliedNanos = heardNanos;
             misses = 0;
         }
         boolean vacant = leader.url().isEmpty() || leader.url().equals(host.url());
@@ -114,7 +119,8 @@ final class Succession {
         Head end = timeline.freshAndWhole();
         Duration patience = SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS));
         Duration silence = scheduler.since(heardNanos);
-        boolean busy = end.slot() > slotAtLastMiss && silence.compareTo(SILENCE_WHILE_WRITING) < 0;
+        boolean busy =
+                end.slot() > slotAtLastMiss && scheduler.since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
         slotAtLastMiss = end.slot();
         boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
         boolean handedOver = end.state().leader().url().isEmpty();
@@ -126,18 +132,21 @@ final class Succession {
     }
 
     private boolean ping(Leader leader) {
-        long instant;
-        try {
-            instant = new Message.Ping(timeline.known().state().id())
-                    .send(host.node().transport(), leader.url(), PING_TIMEOUT, Long.class);
-        } catch (TidemarkException silent) {
+        Scheduler scheduler = host.node().scheduler();
+        CompletableFuture<Long> reply = scheduler.fork(() -> {
+            long instant = new Message.Ping(timeline.known().state().id())
+                    .send(host.node().transport(), leader.url(), LATEST_REPLY, Long.class);
+            repliedNanos = scheduler.nanoTime();
+            return instant;
+        });
+        if (!scheduler.awaitDone(reply, PING_TIMEOUT) || reply.isCompletedExceptionally()) {
             misses++;
             return false;
         }
-        heardNanos = host.node().scheduler().nanoTime();
+        heardNanos = scheduler.nanoTime();
         misses = 0;
         unansweredTakeovers = 0;
-        timeline.reach(instant);
+        timeline.reach(scheduler.await(reply));
         return true;
     }
 

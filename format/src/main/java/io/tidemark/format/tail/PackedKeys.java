@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,11 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tail's real keys for work on whole files, whose hits lie in nearly every commit. It reads packs in large chunks,
- * and keeps as many as its budget allows.
+ * and keeps as many as its budget allows, until the heap is needed.
  */
 public final class PackedKeys implements KeySource {
     private static final long CHUNK_BYTES = 8 << 20;
@@ -26,13 +27,13 @@ public final class PackedKeys implements KeySource {
         final KeyGroup group;
         final int from;
         final int to;
-        final boolean kept;
+        final boolean inBudget;
 
-        Chunk(KeyGroup group, int from, int to, boolean kept) {
+        Chunk(KeyGroup group, int from, int to, boolean inBudget) {
             this.group = group;
             this.from = from;
             this.to = to;
-            this.kept = kept;
+            this.inBudget = inBudget;
         }
     }
 
@@ -96,15 +97,27 @@ public final class PackedKeys implements KeySource {
     @Override
     public boolean replay(long instant, int part, Consumer<KeyBatch> consumer, Scheduler scheduler) {
         Place place = places.get(new PartId(instant, part));
-        if (place == null || !place.chunk().kept) {
+        List<KeyBlocks> blocks = place == null ? null : kept(place.chunk(), scheduler);
+        if (place == null || blocks == null) {
             return false;
         }
-        blocksOf(place.chunk(), scheduler).get(place.index()).forEachBlock(consumer);
+        blocks.get(place.index()).forEachBlock(consumer);
         return true;
     }
 
     private List<KeyBlocks> blocksOf(Chunk chunk, Scheduler scheduler) {
-        Supplier<List<KeyBlocks>> read = () -> reader.blocks(chunk.group, chunk.from, chunk.to, scheduler);
-        return chunk.kept ? keptChunks.get(chunk, read, blocks -> 0) : read.get();
+        return Objects.requireNonNullElseGet(kept(chunk, scheduler), () -> read(chunk, scheduler));
+    }
+
+    private @Nullable List<KeyBlocks> kept(Chunk chunk, Scheduler scheduler) {
+        return chunk.inBudget
+                ? keptChunks
+                        .get(chunk, () -> new SoftReference<>(read(chunk, scheduler)), blocks -> 0)
+                        .get()
+                : null;
+    }
+
+    private List<KeyBlocks> read(Chunk chunk, Scheduler scheduler) {
+        return reader.blocks(chunk.group, chunk.from, chunk.to, scheduler);
     }
 }

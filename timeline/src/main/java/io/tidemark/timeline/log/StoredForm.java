@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 
 /** One kind of log object: an {@link Envelope} around a zstd frame of a record in Smile. */
 record StoredForm<T>(Envelope envelope, Class<T> type) {
@@ -32,8 +33,12 @@ record StoredForm<T>(Envelope envelope, Class<T> type) {
     }
 
     T decode(byte[] sealed, String location) {
-        // Later versions only add to what version 1 can hold.
-        Envelope used = Envelope.versionOf(sealed, new Envelope(envelope.magic(), 1), envelope);
+        // Each version only adds to what the earlier ones can hold.
+        Envelope used = Envelope.versionOf(
+                sealed,
+                IntStream.rangeClosed(1, envelope.version())
+                        .mapToObj(version -> new Envelope(envelope.magic(), version))
+                        .toArray(Envelope[]::new));
         InputStream body = new ByteArrayInputStream(
                 sealed, Envelope.HEADER_BYTES, used.open(sealed, location).remaining());
         try (InputStream plain = new ZstdInputStreamNoFinalizer(body, RecyclingBufferPool.INSTANCE)) {
