@@ -39,7 +39,6 @@ public final class TaskBoard {
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MAX_COPIES = 3;
 
-    private static final int BUILD_SLOTS_PER_UPKEEP_SLOT = 4;
     /** The others hear of a new pace within a second anyway. */
     private static final int MOST_TOLD_AT_ONCE = 64;
 
@@ -292,14 +291,14 @@ public final class TaskBoard {
             return Integer.MAX_VALUE;
         }
         return scheduler.nanoTime() - reservedUntilNanos < 0
-                ? Math.min(usefulUpkeepTasks, Math.ceilDiv(slots, buildSlotsPerUpkeepSlot() + 1))
+                ? Math.min(usefulUpkeepTasks, Math.ceilDiv(slots * upkeepTenths(), 10))
                 : usefulUpkeepTasks;
     }
 
-    /** A build that waits for its pace gains nothing from more slots, and a long one must not let the tail grow. */
-    private int buildSlotsPerUpkeepSlot() {
+    /** Upkeep's share of the slots. A build that waits for its pace gains nothing from more, and none may let the tail grow. */
+    private int upkeepTenths() {
         long now = scheduler.nanoTime();
-        return governor.limits(Lane.BUILD, now) || governor.upkeepIsBehind(now) ? 1 : BUILD_SLOTS_PER_UPKEEP_SLOT;
+        return governor.upkeepIsBehind(now) ? 8 : governor.limits(Lane.BUILD, now) ? 5 : 2;
     }
 
     private boolean hasItsShare(Seat seat) {
@@ -308,7 +307,8 @@ public final class TaskBoard {
     }
 
     private @Nullable Ticket next(Seat seat, Share share) {
-        boolean upkeepIsOwed = running(Lane.UPKEEP) * buildSlotsPerUpkeepSlot() < running(Lane.BUILD);
+        boolean upkeepIsOwed =
+                running(Lane.UPKEEP) * 10 < (running(Lane.UPKEEP) + running(Lane.BUILD)) * upkeepTenths();
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {

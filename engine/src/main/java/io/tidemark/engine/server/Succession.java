@@ -34,6 +34,7 @@ final class Succession {
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
+    private static final int FENCE_TRIES = 4;
     private static final int HAND_OVER_TRIES = 3;
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
@@ -150,9 +151,25 @@ final class Succession {
         return true;
     }
 
+    /** A sequencer that still writes wins most races for the next slot. */
+    private Sequencer fence(Head first) {
+        Head end = first;
+        for (int tries = 1; ; tries++) {
+            try {
+                return Sequencer.takeOver(timeline, host.node().scheduler(), end, host.url());
+            } catch (TidemarkException lost) {
+                end = timeline.freshAndWhole();
+                if (tries == FENCE_TRIES
+                        || !end.state().leader().equals(first.state().leader())) {
+                    throw lost;
+                }
+            }
+        }
+    }
+
     private void takeOver(Head end) {
         Scheduler scheduler = host.node().scheduler();
-        Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, end, host.url());
+        Sequencer sequencer = fence(end);
         ownEpoch = sequencer.state().leader().epoch();
         leadership = Leadership.begin(
                 new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),

@@ -16,16 +16,26 @@ import java.util.TreeMap;
 /** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
 public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output)
         implements Task<Part> {
+    private static final int PARALLEL_INDEXES = 3;
+
     @Override
     public Part run(NodeContext node) {
         Optional<ParquetSource> written = new Compactor(node)
                 .rewrite(schema, files, output.names(node, "parquet").get());
         Map<Long, List<Shard>> entries = new TreeMap<>();
-        written.ifPresent(file -> indexes.forEach(index -> entries.put(
-                index.id(),
-                new IndexFiles(index, List.of(file), IndexFiles.Purpose.LATER_FILES, output)
-                        .run(node)
-                        .list())));
+        if (written.isPresent()) {
+            // Each mostly waits for the store.
+            List<Shards> shards = node.scheduler()
+                    .map(
+                            indexes,
+                            PARALLEL_INDEXES,
+                            index -> new IndexFiles(
+                                            index, List.of(written.get()), IndexFiles.Purpose.LATER_FILES, output)
+                                    .run(node));
+            for (int i = 0; i < indexes.size(); i++) {
+                entries.put(indexes.get(i).id(), shards.get(i).list());
+            }
+        }
         return new Part(written.orElse(null), null, entries);
     }
 

@@ -10,10 +10,13 @@ import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Rewrites files as one, without the rows that their vectors kill. */
 public final class Compactor {
@@ -40,11 +43,12 @@ public final class Compactor {
         Iterator<DeletionVector> vectors = readers.vectorsOf(inputs).iterator();
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
-            for (int first = 0, end; first < inputs.size(); first = end) {
-                end = endOfReadAhead(inputs, first);
-                context.scheduler()
-                        .map(inputs.subList(first, end), READ_AHEAD_FILES, file -> open(schema, file))
-                        .forEach(rows -> copyLiveRows(rows, vectors.next(), writer));
+            Deque<CompletableFuture<Iterator<Object[]>>> ahead = new ArrayDeque<>();
+            for (int next = 0; next < inputs.size(); next++) {
+                for (DataFile file : inputs.subList(next + ahead.size(), endOfReadAhead(inputs, next))) {
+                    ahead.add(context.scheduler().fork(() -> open(schema, file)));
+                }
+                copyLiveRows(context.scheduler().await(ahead.remove()), vectors.next(), writer);
             }
             ParquetSource written = writer.finish(location);
             upload.finish();

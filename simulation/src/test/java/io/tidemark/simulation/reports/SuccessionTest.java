@@ -3,8 +3,13 @@ package io.tidemark.simulation.reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
@@ -24,6 +29,34 @@ class SuccessionTest {
             assertThat(story.state().leader()).isEqualTo(before);
             writeFor(story, Duration.ofSeconds(7));
             assertThat(story.state().leader()).isNotEqualTo(before);
+        });
+    }
+
+    @Test
+    void aSequencerThatAnswersLateAndStillWritesIsKept() {
+        Story.tell(Story.TAGGED, story -> {
+            story.write(Story.row(0, "a"));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            Machine busy = story.cluster.sequencer();
+            Leader before = story.state().leader();
+            story.client.through(busy);
+            List<String> servers =
+                    story.cluster.servers().stream().map(Machine::name).toList();
+            Predicate<Call> ping =
+                    call -> servers.contains(call.from()) && call.to().equals(busy.name());
+            List<Hold> pings = Stream.generate(() -> story.cluster.faults().holdNext(ping))
+                    .limit(50)
+                    .toList();
+
+            for (Hold held : pings.subList(0, 14)) {
+                for (int i = 0; i < 4; i++) {
+                    story.write(Story.row(1, "a"));
+                    story.client.process().sleep(Duration.ofMillis(200));
+                }
+                held.release();
+            }
+
+            assertThat(story.state().leader()).isEqualTo(before);
         });
     }
 
