@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.function.Consumer;
@@ -12,6 +13,12 @@ public abstract class Upload extends OutputStream {
     @Override
     public void write(int value) {
         write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    /** As {@link #write}. The future ends with the requests that this call began and left running, if any. */
+    public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
+        write(bytes, offset, length);
+        return CompletableFuture.completedFuture(true);
     }
 
     public abstract void finish();

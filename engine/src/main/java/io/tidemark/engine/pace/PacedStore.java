@@ -27,22 +27,22 @@ public final class PacedStore extends ForwardingStore {
 
     @Override
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-        throttle.pay(Load.REQUEST);
-        T result = request.get();
-        switch (kind) {
-            case GET, READ -> throttle.charge(Load.ofReading(bytes.applyAsLong(result)));
-            case PUT, PUT_IF_ABSENT -> throttle.charge(Load.ofWriting(bytes.applyAsLong(result)));
-            default -> {}
-        }
-        return result;
+        return kind == RequestKind.GET || kind == RequestKind.READ
+                ? throttle.read(request, bytes)
+                : throttle.pass(Load.REQUEST, request);
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        throttle.run(Load.REQUEST + Load.ofWriting(bytes.length), () -> inner.put(location, bytes));
     }
 
     @Override
     public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
-        throttle.pay(JoinedReads.DISTANT.join(excerpt.parts()).stream()
+        double load = JoinedReads.DISTANT.join(excerpt.parts()).stream()
                 .mapToDouble(read -> Load.REQUEST + Load.ofReading(read.length()))
-                .sum());
-        return inner.readParts(excerpt, scheduler);
+                .sum();
+        return throttle.pass(load, () -> inner.readParts(excerpt, scheduler));
     }
 
     @Override
@@ -57,9 +57,9 @@ public final class PacedStore extends ForwardingStore {
             @Override
             public void write(byte[] bytes, int offset, int length) {
                 for (int done = 0; done < length; done += UPLOAD_STEP_BYTES) {
+                    int from = offset + done;
                     int step = Math.min(UPLOAD_STEP_BYTES, length - done);
-                    throttle.pay(Load.ofWriting(step));
-                    upload.write(bytes, offset + done, step);
+                    throttle.begin(Load.ofWriting(step), () -> upload.send(bytes, from, step));
                 }
             }
 
@@ -77,10 +77,10 @@ public final class PacedStore extends ForwardingStore {
 
     @Override
     public void delete(List<String> locations) {
-        for (int done = 0; done < locations.size(); done += DELETES_PER_STEP) {
-            List<String> step = locations.subList(done, Math.min(locations.size(), done + DELETES_PER_STEP));
-            throttle.pay(step.size() * Load.REQUEST);
-            inner.delete(step);
+        int stepSize = throttle.limited() ? DELETES_PER_STEP : locations.size();
+        for (int done = 0; done < locations.size(); done += stepSize) {
+            List<String> step = locations.subList(done, Math.min(locations.size(), done + stepSize));
+            throttle.run(step.size() * Load.REQUEST, () -> inner.delete(step));
         }
     }
 }

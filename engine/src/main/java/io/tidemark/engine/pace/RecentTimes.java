@@ -19,12 +19,20 @@ final class RecentTimes {
         return ++added;
     }
 
+    long least() {
+        return Arrays.stream(nanos, 0, size()).min().orElseThrow();
+    }
+
     Quantiles quantiles() {
-        long[] sorted = Arrays.copyOf(nanos, (int) Math.min(added, nanos.length));
+        long[] sorted = Arrays.copyOf(nanos, size());
         Arrays.sort(sorted);
         // One standard error up: a p90 that few samples put too low would make every fifth write look slow.
         int p90 = (int) (0.9 * sorted.length + Math.sqrt(0.9 * 0.1 * sorted.length));
         return new Quantiles(
                 sorted[sorted.length / 2], sorted[Math.min(p90, sorted.length - 1)], sorted[sorted.length * 99 / 100]);
+    }
+
+    private int size() {
+        return (int) Math.min(added, nanos.length);
     }
 }

@@ -1,69 +1,82 @@
 package io.tidemark.engine.pace;
 
+import java.util.function.ToLongFunction;
 import io.tidemark.core.Scheduler;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Spaces store traffic evenly, in order of arrival, at a rate that may change while callers wait. */
+/** Holds store traffic to a rate, which may change while callers wait. It spaces the requests, and limits those in flight. */
 public final class Throttle {
-    /** Sleeps overshoot by about a millisecond, which must not be lost to the caller. */
-    private static final double BURST_SECONDS = 0.005;
-
-    private static final double LONGEST_SLEEP_SECONDS = 0.1;
-
-    private static final double MEMORY_SECONDS = 0.3;
-
     private final Scheduler scheduler;
-    private double rate = Double.POSITIVE_INFINITY;
-    private double asked;
-    private double granted;
-    private long grantedNanos;
-    private double heldShare;
+    private final Spacing spacing;
+    private final Window window;
+    private volatile boolean limited;
 
     public Throttle(Scheduler scheduler) {
         this.scheduler = scheduler;
-        this.grantedNanos = scheduler.nanoTime();
+        this.spacing = new Spacing(scheduler);
+        this.window = new Window(scheduler);
     }
 
     /** In {@link Load} a second. */
-    public synchronized void setRate(double newRate) {
-        grant();
-        rate = newRate;
+    public void setRate(double rate) {
+        limited = Double.isFinite(rate);
+        spacing.setRate(rate);
+        window.setRate(rate);
     }
 
     /** The share of the last moments for which the rate was the limit. */
-    public synchronized double heldShare() {
-        grant();
-        return heldShare;
+    public double heldShare() {
+        return Math.max(spacing.heldShare(), window.heldShare());
     }
 
-    /** Returns when all earlier load has had its time. */
-    void pay(double load) {
-        double turn = charge(load);
-        for (double wait = secondsUntil(turn); wait > 0; wait = secondsUntil(turn)) {
-            scheduler.sleep(Duration.ofNanos((long) Math.ceil(Math.min(wait, LONGEST_SLEEP_SECONDS) * 1e9)));
+    boolean limited() {
+        return limited;
+    }
+
+    <T> T pass(double load, Supplier<T> request) {
+        enter(load);
+        try {
+            return request.get();
+        } finally {
+            window.leave();
         }
     }
 
-    /** Adds load without waiting, and returns its place in the queue. */
-    synchronized double charge(double load) {
-        grant();
-        asked += load;
-        return asked - load;
+    void run(double load, Runnable request) {
+        pass(load, () -> {
+            request.run();
+            return true;
+        });
     }
 
-    private synchronized double secondsUntil(double turn) {
-        grant();
-        return (turn - granted) / rate - BURST_SECONDS;
+    /** For a request that goes on in the background. */
+    void begin(double load, Supplier<CompletableFuture<?>> request) {
+        enter(load);
+        CompletableFuture<?> ended = CompletableFuture.completedFuture(true);
+        try {
+            ended = request.get();
+        } finally {
+            ended.whenComplete((result, failure) -> window.leave());
+        }
     }
 
-    private void grant() {
-        long now = scheduler.nanoTime();
-        double seconds = (now - grantedNanos) / 1e9;
-        double neededSeconds = (asked - granted) / rate;
-        double heldSeconds = Math.min(seconds, neededSeconds);
-        heldShare = (1 - (1 - heldShare) * Math.exp(-heldSeconds / MEMORY_SECONDS))
-                * Math.exp((heldSeconds - seconds) / MEMORY_SECONDS);
-        granted = seconds >= neededSeconds ? asked : granted + seconds * rate;
-        grantedNanos = now;
+    /** Charges for the bytes afterwards, since only the answer tells how many they are. */
+    <T> T read(Supplier<T> request, ToLongFunction<T> bytes) {
+        return pass(Load.REQUEST, () -> {
+            long startNanos = scheduler.nanoTime();
+            T result = request.get();
+            double load = Load.ofReading(bytes.applyAsLong(result));
+            spacing.charge(load);
+            if (load < Load.REQUEST / 4) {
+                window.smallReadTook(scheduler.nanoTime() - startNanos);
+            }
+            return result;
+        });
+    }
+
+    private void enter(double load) {
+        spacing.pay(load);
+        window.enter();
     }
 }

@@ -57,7 +57,7 @@ class PacedStoreTest {
     @Test
     void aWaitingRequestFeelsANewRate() {
         throttle.setRate(1);
-        throttle.charge(1000);
+        store.put("a/large", new byte[1 << 20]);
         clock.afterSleep = () -> throttle.setRate(Double.POSITIVE_INFINITY);
         store.stat("a/b");
         assertThat(clock.seconds()).isLessThan(0.2);

@@ -70,6 +70,13 @@ final class S3Upload extends Upload {
     }
 
     @Override
+    public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
+        int earlier = parts.size();
+        write(bytes, offset, length);
+        return CompletableFuture.allOf(parts.subList(earlier, parts.size()).toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
     public void finish() {
         requireOpen();
         sendOrDiscard(uploadId == null ? () -> new Payload(buffer, filled).putAt(client, object) : this::complete);
@@ -110,10 +117,10 @@ final class S3Upload extends Upload {
         Payload payload = new Payload(buffer, filled);
         buffer = new byte[0];
         filled = 0;
-        parts.add(CompletableFuture.supplyAsync(() -> send(id, number, payload), SENDERS));
+        parts.add(CompletableFuture.supplyAsync(() -> upload(id, number, payload), SENDERS));
     }
 
-    private CompletedPart send(String id, int number, Payload payload) {
+    private CompletedPart upload(String id, int number, Payload payload) {
         String checksum = payload.crc32c();
         String etag = client.uploadPart(
                         part -> part.bucket(object.bucket())

@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -51,8 +52,13 @@ public abstract class ForwardingStore implements ObjectStore {
 
             @Override
             public void write(byte[] bytes, int offset, int length) {
-                upload.write(bytes, offset, length);
+                send(bytes, offset, length);
+            }
+
+            @Override
+            public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
                 written += length;
+                return upload.send(bytes, offset, length);
             }
 
             @Override
