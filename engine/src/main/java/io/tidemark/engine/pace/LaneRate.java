@@ -4,10 +4,12 @@ import java.time.Duration;
 
 /** The {@link Load} a second of one lane's tasks together. It grows while writes are as usual, and slow ones cut it. */
 final class LaneRate {
-    // Logarithms of the steps. They balance when one write in seven is slow, or one in forty very slow.
+    // Logarithms of the steps. They balance when one write in seven is slow, or one in a hundred takes twice the usual p99.
     private static final double GROWTH = 0.025;
     private static final double CUT_IF_SLOW = 0.16;
-    private static final double CUT_IF_VERY_SLOW = 1;
+    private static final double LEAST_CUT_IF_STALLED = 0.6;
+    private static final double CUT_PER_DOUBLED_STALL = 2;
+    private static final double DEEPEST_CUT = 3;
     /** Until it first does harm, an eager rate doubles every four writes, but at most twice a second. */
     private static final double FIRST_GROWTH = 0.17;
     /** The sum of cuts that ends the first growth. Chance alone reaches it in about ten seconds. */
@@ -20,10 +22,15 @@ final class LaneRate {
 
     private static final long REPORT_LIFE_NANOS = Duration.ofMillis(1500).toNanos();
     private static final double NEAR_FLOOR = 1.25;
+    /** The stall that drove a rate to its floor holds up the next writes too. */
+    private static final long AFTERMATH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final boolean eager;
     private double rate;
     private double floor;
+    private long aboveFloorNanos;
+    private double start;
+    private boolean judged;
     private double harm;
     private int tasks;
     private long busyNanos;
@@ -37,12 +44,17 @@ final class LaneRate {
         this.eager = eager;
         busyNanos = nowNanos;
         stallNanos = nowNanos;
+        aboveFloorNanos = nowNanos;
         heldReportNanos = nowNanos;
     }
 
-    void setFloor(double newFloor) {
+    void setBounds(double newFloor, double newStart, long nowNanos) {
         floor = newFloor;
-        rate = Math.max(rate, floor);
+        start = newStart;
+        rate = Math.max(rate, judged ? floor : start);
+        if (rate > floor * NEAR_FLOOR) {
+            aboveFloorNanos = nowNanos;
+        }
     }
 
     void setTasks(int count, long nowNanos) {
@@ -54,7 +66,7 @@ final class LaneRate {
 
     /** The rates so far were judged by a wrong measure. */
     void startOver() {
-        rate = floor;
+        rate = start;
         harm = 0;
     }
 
@@ -72,8 +84,8 @@ final class LaneRate {
         return heldShare(nowNanos) >= LIMITING_SHARE;
     }
 
-    boolean atFloor() {
-        return rate <= floor * NEAR_FLOOR;
+    boolean restedAtFloor(long startNanos) {
+        return startNanos - aboveFloorNanos > AFTERMATH_NANOS;
     }
 
     /** @param weight small for frequent writes, so that the rate moves as fast at any ingest. It never deepens a cut. */
@@ -82,7 +94,8 @@ final class LaneRate {
             return;
         }
 
-        if (verdict == UsualLatency.Verdict.VERY_SLOW) {
+        judged = true;
+        if (verdict.stalled()) {
             // One stall holds up every write in flight, and together they earn no more than one full cut.
             if (startNanos - stallNanos >= 0) {
                 stallNanos = nowNanos;
@@ -92,16 +105,20 @@ final class LaneRate {
             }
             stallWeight += weight;
         }
-        double step = switch (verdict) {
-            case USUAL -> !limiting(nowNanos) ? 0 : weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH);
-            case SLOW -> -Math.min(1, weight) * CUT_IF_SLOW;
-            case VERY_SLOW -> -Math.min(1, weight) * CUT_IF_VERY_SLOW;
-        };
-        if (step < 0 && limiting(nowNanos) && !atFloor()) {
-            harm -= step;
+        if (verdict.slow()) {
+            double cut = Math.min(1, weight) * cutFor(verdict);
+            harm += limiting(nowNanos) && rate > start * NEAR_FLOOR ? cut : 0;
+            rate = Math.max(floor, rate * Math.exp(-cut));
+        } else if (limiting(nowNanos)) {
+            rate *= Math.exp(weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH));
         }
+    }
 
-        rate = Math.max(floor, rate * Math.exp(step));
+    /** Chance seldom takes a write far past the usual p99, and those that go far are what raises it. */
+    private static double cutFor(UsualLatency.Verdict verdict) {
+        return verdict.stalled()
+                ? Math.min(DEEPEST_CUT, LEAST_CUT_IF_STALLED + CUT_PER_DOUBLED_STALL * Math.log(verdict.overTail()) / Math.log(2))
+                : CUT_IF_SLOW;
     }
 
     double rate() {

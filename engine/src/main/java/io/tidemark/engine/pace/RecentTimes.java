@@ -19,6 +19,13 @@ final class RecentTimes {
         return ++added;
     }
 
+    void shiftAllBut(int newest, long by) {
+        for (long i = added - size(); i < added - newest; i++) {
+            int at = (int) (i % nanos.length);
+            nanos[at] = Math.max(0, nanos[at] + by);
+        }
+    }
+
     long least() {
         return Arrays.stream(nanos, 0, size()).min().orElseThrow();
     }

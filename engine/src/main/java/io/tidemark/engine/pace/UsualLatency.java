@@ -6,61 +6,73 @@ import org.jspecify.annotations.Nullable;
 
 /** How long one table's writes take while background work is idle or at its slowest. */
 final class UsualLatency {
-    enum Verdict {
-        USUAL,
-        SLOW,
-        VERY_SLOW
+    /** @param overTail the write's time, as a multiple of the longest that is still usual */
+    record Verdict(boolean slow, double overTail) {
+        boolean stalled() {
+            return overTail > 1;
+        }
     }
 
     private static final int MOST_SAMPLES = 1024;
     private static final int LEAST_SAMPLES = 32;
-    private static final int SAMPLES_OF_A_RISE = 32;
+    private static final int SAMPLES_OF_A_SHIFT = 32;
+    private static final double SHIFT = 1.15;
     private static final int SAMPLES_OF_A_FALL = 128;
     private static final double MARGIN = 1.1;
     /** Below a millisecond or so, differences are scheduling noise. */
     private static final long MARGIN_NANOS = Duration.ofMillis(1).toNanos();
 
-    private final RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
-    private final RecentTimes lastUndisturbed = new RecentTimes(SAMPLES_OF_A_RISE);
+    private final RecentTimes lastUndisturbed = new RecentTimes(SAMPLES_OF_A_SHIFT);
     private final RecentTimes last = new RecentTimes(SAMPLES_OF_A_FALL);
+    private RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
     private RecentTimes.@Nullable Quantiles usual;
-    private boolean outdated;
 
-    void add(long nanos, boolean wasUndisturbed) {
+    /** Returns whether the write shows that earlier ones were judged by a wrong measure. */
+    boolean addAndTellIfWrong(long nanos, boolean wasUndisturbed) {
         RecentTimes.Quantiles before = usual;
         // Writes that are much faster, even under load, show that it learned during a cold start or an outage.
-        if (last.add(nanos) % SAMPLES_OF_A_FALL == 0 && before != null) {
-            RecentTimes.Quantiles now = last.quantiles();
-            outdated |= above(before.p90(), now.p90(), 1.5) || above(before.p99(), now.p99(), 4);
+        if (last.add(nanos) % SAMPLES_OF_A_FALL == 0 && before != null && farAbove(before, last.quantiles())) {
+            undisturbed = new RecentTimes(MOST_SAMPLES);
+            usual = null;
+            return true;
         }
         if (!wasUndisturbed) {
-            return;
+            return false;
         }
-        // Writes that stay slower when all has yielded have another cause, such as their own entries for a new index.
-        if (lastUndisturbed.add(nanos) % SAMPLES_OF_A_RISE == 0 && before != null) {
-            outdated |= above(lastUndisturbed.quantiles().p50(), before.p50(), 1.15);
-        }
+        boolean rose = lastUndisturbed.add(nanos) % SAMPLES_OF_A_SHIFT == 0 && before != null && followMedian(before.p50());
         if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
             usual = undisturbed.quantiles();
         }
+        return rose;
     }
 
     boolean known() {
         return usual != null;
     }
 
-    boolean outdated() {
-        return outdated;
-    }
-
     Verdict judge(long nanos) {
         RecentTimes.Quantiles known = Objects.requireNonNull(usual);
         // A few samples have no p99 to speak of, so the tail is taken to be at least exponential.
         long p99 = Math.max(known.p99(), known.p90() + (known.p90() - known.p50()) * 3 / 2);
-        if (above(nanos, p99, MARGIN)) {
-            return Verdict.VERY_SLOW;
+        return new Verdict(above(nanos, known.p90(), MARGIN), nanos / (p99 * MARGIN + MARGIN_NANOS));
+    }
+
+    /**
+     * A median that moves when all has yielded has another cause, such as the writers' own entries for a new index. The tail moves
+     * along: learning it anew from a few samples would excuse what the least pace does to it. Returns whether it rose.
+     */
+    private boolean followMedian(long before) {
+        long now = lastUndisturbed.quantiles().p50();
+        if (!above(Math.max(now, before), Math.min(now, before), SHIFT)) {
+            return false;
         }
-        return above(nanos, known.p90(), MARGIN) ? Verdict.SLOW : Verdict.USUAL;
+        undisturbed.shiftAllBut(SAMPLES_OF_A_SHIFT, now - before);
+        usual = undisturbed.quantiles();
+        return now > before;
+    }
+
+    private static boolean farAbove(RecentTimes.Quantiles before, RecentTimes.Quantiles now) {
+        return above(before.p90(), now.p90(), 1.5) || above(before.p99(), now.p99(), 4);
     }
 
     private static boolean above(long nanos, long limit, double ratio) {

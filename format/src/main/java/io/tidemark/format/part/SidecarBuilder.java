@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 final class SidecarBuilder {
     private static final int BATCH_ROWS = 512;
     private static final int MAX_WAITING_ROWS = 16_384;
+    private static final int ROWS_WORTH_A_THREAD = 32_768;
     private static final long MAX_KEY_BYTES = 256L << 20;
 
     private final Scheduler scheduler;
@@ -27,6 +28,7 @@ final class SidecarBuilder {
     private final CompletableFuture<List<Section>> sections;
     private CompletableFuture<?> running;
     private List<Object[]> waiting = new ArrayList<>();
+    private int rows;
 
     SidecarBuilder(Scheduler scheduler, CompletableFuture<TableSpec> table, PartKind kind, List<Column> input) {
         this.scheduler = scheduler;
@@ -38,6 +40,7 @@ final class SidecarBuilder {
     /** Keeps the row until a later batch, so it must not change. */
     void add(Object[] row) {
         waiting.add(row);
+        rows++;
         if (waiting.size() >= MAX_WAITING_ROWS || (waiting.size() >= BATCH_ROWS && running.isDone())) {
             List<Object[]> batch = takeBatch();
             running = scheduler.start(() -> scheduler.await(sections).forEach(section -> section.add(batch)));
@@ -48,7 +51,7 @@ final class SidecarBuilder {
     Map<Long, byte[]> finish() {
         List<Object[]> batch = takeBatch();
         List<Section> all = scheduler.await(sections);
-        List<byte[]> encoded = scheduler.map(all, all.size(), section -> {
+        List<byte[]> encoded = scheduler.map(all, 1 + rows / ROWS_WORTH_A_THREAD, section -> {
             section.add(batch);
             return section.finish.get();
         });
