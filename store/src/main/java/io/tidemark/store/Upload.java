@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** An object being written. It appears whole on {@link #finish}; closing without that discards it. */

@@ -7,7 +7,6 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.pace.Write;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
-import io.tidemark.format.part.PartToken;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.Ledger;
@@ -60,10 +59,12 @@ public record Commit(
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;
+        Duration storingTime;
         try {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             committed = loader.load();
+            storingTime = loader.storingTime();
         } catch (TidemarkException unusable) {
             TableState confirmed = term.confirmedState();
             // Another server can show a new column before its sequencer hears that the put has landed.
@@ -90,17 +91,9 @@ public record Commit(
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
             term.board()
                     .wrote(write(
-                            term, committed, storingTime().plus(term.scheduler().since(startNanos))));
+                            term, committed, storingTime.plus(term.scheduler().since(startNanos))));
         }
         return instant;
-    }
-
-    /** Parts are stored side by side. */
-    private Duration storingTime() {
-        return parts.stream()
-                .map(part -> PartToken.parse(part).storingTime())
-                .max(Duration::compareTo)
-                .orElse(Duration.ZERO);
     }
 
     private static Write write(Term term, Committed committed, Duration time) {

@@ -22,6 +22,7 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -92,6 +93,14 @@ final class CommitLoader {
             uploads.add(catalog.deleted().upload());
         }
         return new Ledger.Claim(commit.requestId(), uploads, files);
+    }
+
+    /** Parts are stored side by side. */
+    Duration storingTime() {
+        return tokens.stream()
+                .map(PartToken::storingTime)
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
     }
 
     Committed load() {

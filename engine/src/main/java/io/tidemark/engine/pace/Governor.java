@@ -1,11 +1,9 @@
 package io.tidemark.engine.pace;
 
-import java.util.List;
 import io.tidemark.engine.task.Lane;
-import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Sets the pace of builds and upkeep from how long writes take. With next to no ingest there is no limit. Each lane has a floor, so

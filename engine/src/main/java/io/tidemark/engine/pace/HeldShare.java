@@ -7,7 +7,8 @@ final class HeldShare {
     private double share;
 
     void pass(double heldSeconds, double thenFreeSeconds) {
-        share = (1 - (1 - share) * Math.exp(-heldSeconds / MEMORY_SECONDS)) * Math.exp(-thenFreeSeconds / MEMORY_SECONDS);
+        share = (1 - (1 - share) * Math.exp(-heldSeconds / MEMORY_SECONDS))
+                * Math.exp(-thenFreeSeconds / MEMORY_SECONDS);
     }
 
     double value() {

@@ -4,12 +4,14 @@ import java.time.Duration;
 
 /** The {@link Load} a second of one lane's tasks together. It grows while writes are as usual, and slow ones cut it. */
 final class LaneRate {
-    // Logarithms of the steps. They balance when one write in seven is slow, or one in a hundred takes twice the usual p99.
+    // Logarithms of the steps. They balance when one write in seven is slow, or one in a hundred takes twice the usual
+    // p99.
     private static final double GROWTH = 0.025;
     private static final double CUT_IF_SLOW = 0.16;
     private static final double LEAST_CUT_IF_STALLED = 0.6;
     private static final double CUT_PER_DOUBLED_STALL = 2;
     private static final double DEEPEST_CUT = 3;
+    private static final int WRITES_PER_LONE_STALL = 100;
     /** Until it first does harm, an eager rate doubles every four writes, but at most twice a second. */
     private static final double FIRST_GROWTH = 0.17;
     /** The sum of cuts that ends the first growth. Chance alone reaches it in about ten seconds. */
@@ -36,6 +38,8 @@ final class LaneRate {
     private long busyNanos;
     private long stallNanos;
     private double stallWeight;
+    private boolean stallRepeats;
+    private long writesSinceStall = WRITES_PER_LONE_STALL;
     private double heldShare;
     private long heldReportNanos;
 
@@ -95,30 +99,47 @@ final class LaneRate {
         }
 
         judged = true;
-        if (verdict.stalled()) {
-            // One stall holds up every write in flight, and together they earn no more than one full cut.
-            if (startNanos - stallNanos >= 0) {
-                stallNanos = nowNanos;
-                stallWeight = 0;
-            } else if (stallWeight >= 1) {
-                return;
-            }
-            stallWeight += weight;
-        }
+        writesSinceStall++;
         if (verdict.slow()) {
-            double cut = Math.min(1, weight) * cutFor(verdict);
-            harm += limiting(nowNanos) && rate > start * NEAR_FLOOR ? cut : 0;
-            rate = Math.max(floor, rate * Math.exp(-cut));
+            cut(
+                    Math.min(1, weight)
+                            * (verdict.stalled() ? cutForStall(verdict, weight, startNanos, nowNanos) : CUT_IF_SLOW),
+                    nowNanos);
         } else if (limiting(nowNanos)) {
-            rate *= Math.exp(weight * (eager && harm < HARM ? FIRST_GROWTH : GROWTH));
+            rate *= Math.exp(weight * (rushing() ? FIRST_GROWTH : GROWTH));
         }
     }
 
-    /** Chance seldom takes a write far past the usual p99, and those that go far are what raises it. */
-    private static double cutFor(UsualLatency.Verdict verdict) {
-        return verdict.stalled()
-                ? Math.min(DEEPEST_CUT, LEAST_CUT_IF_STALLED + CUT_PER_DOUBLED_STALL * Math.log(verdict.overTail()) / Math.log(2))
-                : CUT_IF_SLOW;
+    private boolean rushing() {
+        return eager && harm < HARM;
+    }
+
+    private void cut(double step, long nowNanos) {
+        rate *= Math.exp(-step);
+        if (rushing() && limiting(nowNanos) && rate > start) {
+            harm += step;
+            if (!rushing()) {
+                // The rate has doubled a few times since the harm began.
+                rate = Math.sqrt(rate * start);
+            }
+        }
+        rate = Math.max(floor, rate);
+    }
+
+    /** Chance seldom takes writes far past the usual p99 twice in a row, and those that go far are what raises it. */
+    private double cutForStall(UsualLatency.Verdict verdict, double weight, long startNanos, long nowNanos) {
+        // One stall holds up every write in flight, and together they earn no more than one full cut.
+        if (startNanos - stallNanos >= 0) {
+            stallNanos = nowNanos;
+            stallWeight = 0;
+            stallRepeats = writesSinceStall < WRITES_PER_LONE_STALL;
+        } else if (stallWeight >= 1) {
+            return 0;
+        }
+        stallWeight += weight;
+        writesSinceStall = 0;
+        double doublings = stallRepeats ? Math.log(verdict.overTail()) / Math.log(2) : 0;
+        return Math.min(DEEPEST_CUT, LEAST_CUT_IF_STALLED + CUT_PER_DOUBLED_STALL * doublings);
     }
 
     double rate() {

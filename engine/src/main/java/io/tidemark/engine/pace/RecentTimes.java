@@ -19,10 +19,10 @@ final class RecentTimes {
         return ++added;
     }
 
-    void shiftAllBut(int newest, long by) {
+    void scaleAllBut(int newest, double factor) {
         for (long i = added - size(); i < added - newest; i++) {
             int at = (int) (i % nanos.length);
-            nanos[at] = Math.max(0, nanos[at] + by);
+            nanos[at] = Math.round(nanos[at] * factor);
         }
     }
 

@@ -1,21 +1,21 @@
 package io.tidemark.engine.pace;
 
-import java.util.function.ToLongFunction;
 import io.tidemark.core.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Holds store traffic to a rate, which may change while callers wait. It spaces the requests, and limits those in flight. */
 public final class Throttle {
     private final Scheduler scheduler;
     private final Spacing spacing;
-    private final Window window;
+    private final RequestWindow window;
     private volatile boolean limited;
 
     public Throttle(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.spacing = new Spacing(scheduler);
-        this.window = new Window(scheduler);
+        this.window = new RequestWindow(scheduler);
     }
 
     /** In {@link Load} a second. */
@@ -77,6 +77,6 @@ public final class Throttle {
 
     private void enter(double load) {
         spacing.pay(load);
-        window.enter();
+        scheduler.await(window.enter());
     }
 }

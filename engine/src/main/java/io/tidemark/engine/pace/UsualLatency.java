@@ -15,14 +15,13 @@ final class UsualLatency {
 
     private static final int MOST_SAMPLES = 1024;
     private static final int LEAST_SAMPLES = 32;
-    private static final int SAMPLES_OF_A_SHIFT = 32;
-    private static final double SHIFT = 1.15;
     private static final int SAMPLES_OF_A_FALL = 128;
     private static final double MARGIN = 1.1;
+    private static final double MOVED = 1.25;
     /** Below a millisecond or so, differences are scheduling noise. */
     private static final long MARGIN_NANOS = Duration.ofMillis(1).toNanos();
 
-    private final RecentTimes lastUndisturbed = new RecentTimes(SAMPLES_OF_A_SHIFT);
+    private final RecentTimes lastUndisturbed = new RecentTimes(LEAST_SAMPLES);
     private final RecentTimes last = new RecentTimes(SAMPLES_OF_A_FALL);
     private RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
     private RecentTimes.@Nullable Quantiles usual;
@@ -36,14 +35,14 @@ final class UsualLatency {
             usual = null;
             return true;
         }
-        if (!wasUndisturbed) {
-            return false;
+        if (wasUndisturbed) {
+            lastUndisturbed.add(nanos);
+            if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
+                followMedian();
+                usual = undisturbed.quantiles();
+            }
         }
-        boolean rose = lastUndisturbed.add(nanos) % SAMPLES_OF_A_SHIFT == 0 && before != null && followMedian(before.p50());
-        if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
-            usual = undisturbed.quantiles();
-        }
-        return rose;
+        return false;
     }
 
     boolean known() {
@@ -58,17 +57,15 @@ final class UsualLatency {
     }
 
     /**
-     * A median that moves when all has yielded has another cause, such as the writers' own entries for a new index. The tail moves
-     * along: learning it anew from a few samples would excuse what the least pace does to it. Returns whether it rose.
+     * A median that moves although all has yielded has another cause, such as a store that others use too. The tail moves along:
+     * learning it anew from a few samples would excuse what the least pace does to it.
      */
-    private boolean followMedian(long before) {
+    private void followMedian() {
+        long before = undisturbed.quantiles().p50();
         long now = lastUndisturbed.quantiles().p50();
-        if (!above(Math.max(now, before), Math.min(now, before), SHIFT)) {
-            return false;
+        if (above(Math.max(now, before), Math.min(now, before), MOVED)) {
+            undisturbed.scaleAllBut(LEAST_SAMPLES, (double) now / Math.max(1, before));
         }
-        undisturbed.shiftAllBut(SAMPLES_OF_A_SHIFT, now - before);
-        usual = undisturbed.quantiles();
-        return now > before;
     }
 
     private static boolean farAbove(RecentTimes.Quantiles before, RecentTimes.Quantiles now) {

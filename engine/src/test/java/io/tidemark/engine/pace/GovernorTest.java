@@ -49,6 +49,14 @@ class GovernorTest {
     }
 
     @Test
+    void aRushThatDidHarmIsTakenBack() {
+        gapMillis = 15;
+        idle(60, 1);
+        build(4, used -> used > 1500 ? 1.5 : 1);
+        assertThat(build(4, used -> used > 1500 ? 1.5 : 1)).isLessThan(1700);
+    }
+
+    @Test
     void setsNoLimitForATrickle() {
         gapMillis = 1500;
         idle(120, 1);
@@ -59,7 +67,7 @@ class GovernorTest {
     void aBuildBeginsGentlyAndNeverStops() {
         idle(60, 1);
         assertThat(governor.pace(now).build()).isBetween(100.0, 500.0);
-        assertThat(build(2, used -> 10)).isBetween(100.0, 500.0);
+        assertThat(build(2, used -> 10)).isBetween(50.0, 200.0);
     }
 
     @Test
@@ -114,7 +122,18 @@ class GovernorTest {
             governor.wrote(
                     new Write("table", Duration.ofMillis(900 - 100 * i), BYTES, roundsInTail), SLOTS, now + i * MILLI);
         }
-        assertThat(governor.pace(now).build()).isBetween(before / 3, before / 2);
+        assertThat(governor.pace(now).build()).isBetween(before / 2, before / 1.5);
+    }
+
+    @Test
+    void aStallThatComesAgainCutsByItsLength() {
+        idle(60, 1);
+        build(10, used -> 1);
+        write(10);
+        double before = governor.pace(now).build();
+        now += 1000 * MILLI;
+        write(10);
+        assertThat(governor.pace(now).build()).isLessThan(before / 10);
     }
 
     private void idle(int seconds, double slowdown) {

@@ -1,9 +1,10 @@
 package io.tidemark.engine.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tidemark.core.Scheduler;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
@@ -12,8 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,44 +66,25 @@ class PacedStoreTest {
     void deletesEverythingInSteps() {
         List<String> names = IntStream.range(0, 100).mapToObj(i -> "a/" + i).toList();
         names.forEach(name -> store.put(name, new byte[1]));
+        throttle.setRate(100);
         store.delete(names);
         assertThat(store.list("a/", 1)).isEmpty();
     }
 
-    /** Time passes only by sleeping. */
-    private static final class SteppingClock implements Scheduler {
-        Runnable afterSleep = () -> {};
-        private long nanos;
+    @Test
+    void aPartThatIsSentInTheBackgroundKeepsItsPlaceInTheWindow() {
+        CompletableFuture<Boolean> sent = new CompletableFuture<>();
+        throttle.setRate(1);
+        throttle.begin(0, () -> sent);
+        clock.afterSleep = () -> sent.complete(true);
+        store.stat("a/b");
+        assertThat(sent).isDone();
+    }
 
-        double seconds() {
-            return nanos / 1e9;
-        }
-
-        @Override
-        public long nowMillis() {
-            return nanos / 1_000_000;
-        }
-
-        @Override
-        public long nanoTime() {
-            return nanos;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return new Random(1);
-        }
-
-        @Override
-        public <T> CompletableFuture<T> fork(Supplier<T> work) {
-            return CompletableFuture.completedFuture(work.get());
-        }
-
-        @Override
-        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
-            nanos += timeout.toNanos();
-            afterSleep.run();
-            return future.isDone();
-        }
+    @Test
+    void aFailedRequestLeavesTheWindow() {
+        throttle.setRate(10);
+        assertThatThrownBy(() -> store.get("a/absent")).isInstanceOf(MissingObjectException.class);
+        assertThat(store.stat("a/absent")).isEmpty();
     }
 }

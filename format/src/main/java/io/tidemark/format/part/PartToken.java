@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * <pre>token = "p1." tableId "." uploadName "." dataSize ["." microseconds]</pre>
  *
  * @param dataSize lets the footer be read alongside the sidecar, which then confirms it; 0 with no data file
- * @param storingTime from the writer's last row until the part was stored, or zero. Background work yields when it rises.
+ * @param storingTime how long the store took over the slower of the part's two puts, or zero. Background work yields when it rises.
  */
 public record PartToken(String tableId, UploadName name, long dataSize, Duration storingTime) {
     private static final Pattern FORM =

@@ -8,12 +8,14 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Uploads one part: its data file and, in parallel, its {@link Sidecar}. Safe to share between threads. */
 public final class PartWriter {
@@ -41,57 +43,60 @@ public final class PartWriter {
     public String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows) {
         List<Column> columns = kind.columns(schema);
         String unique = scheduler.uniqueName();
+        Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);
         CompletableFuture<String> location =
-                table.thenApply(spec -> PartToken.dataLocation(spec.id(), new UploadName(spec.instant(), unique)));
-        SidecarBuilder sidecar = new SidecarBuilder(scheduler, table, kind, columns);
-        try (Upload upload = new DeferredUpload(scheduler, store, location)) {
+                table.thenApply(spec -> PartToken.dataLocation(spec.id(), name.apply(spec)));
+        // Each of the two objects is encoded and stored by one thread. They meet only to pass on the rows and the
+        // file's size.
+        CompletableFuture<Optional<ParquetSource>> encoded = new CompletableFuture<>();
+        try (RowFeed feed = new RowFeed(scheduler);
+                Upload upload = new DeferredUpload(scheduler, store, location)) {
+            CompletableFuture<PartToken> stored = scheduler.fork(() -> {
+                TableSpec spec = scheduler.await(table);
+                SidecarBuilder sidecar = new SidecarBuilder(spec, kind, columns);
+                feed.read(sidecar::add);
+                return storeSidecar(spec.id(), name.apply(spec), sidecar, encoded);
+            });
             ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
             RowCheck check = new RowCheck(columns);
-            int count = 0;
-            while (rows.hasNext()) {
-                Object[] row = check.copyOf(rows.next(), countRow(count++));
-                sidecar.add(row);
+            for (int count = 0; rows.hasNext(); count++) {
+                Object[] row = check.copyOf(rows.next(), countRow(count));
+                feed.add(row, stored);
                 if (file != null) {
                     file.write(row);
                 }
             }
-            long rowsEndNanos = scheduler.nanoTime();
-            TableSpec spec = scheduler.await(table);
-            return finish(spec.id(), new UploadName(spec.instant(), unique), count, sidecar, file, upload)
-                    .storedIn(scheduler.since(rowsEndNanos))
+            feed.end();
+            encoded.complete(Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location))));
+            Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
+            PartToken token = scheduler.await(stored);
+            return token.storedIn(Collections.max(List.of(fileTime, token.storingTime())))
                     .toString();
-        }
-    }
-
-    /** Each of the two objects is encoded and stored by a thread of its own. They meet only to pass on the file's size. */
-    private PartToken finish(
-            String tableId,
-            UploadName name,
-            int rows,
-            SidecarBuilder sidecar,
-            @Nullable ParquetWriter file,
-            Upload upload) {
-        CompletableFuture<Optional<ParquetSource>> encoded = new CompletableFuture<>();
-        CompletableFuture<PartToken> stored = scheduler.fork(() -> {
-            Map<Long, byte[]> sections = rows == 0 ? Map.of() : sidecar.finish();
-            Optional<ParquetSource> data = scheduler.await(encoded);
-            PartToken token =
-                    new PartToken(tableId, name, data.map(ParquetSource::size).orElse(0L));
-            int footerChecksum = data.map(ParquetSource::footerChecksum).orElse(0);
-            store.put(token.sidecarLocation(), new Sidecar(rows, token.dataSize(), footerChecksum, sections).encode());
-            return token;
-        });
-        try {
-            encoded.complete(
-                    Optional.ofNullable(file).map(writer -> writer.finish(PartToken.dataLocation(tableId, name))));
         } finally {
             // Frees the other thread if encoding failed.
             encoded.cancel(false);
         }
-        if (file != null) {
-            upload.finish();
-        }
-        return scheduler.await(stored);
+    }
+
+    private PartToken storeSidecar(
+            String tableId,
+            UploadName name,
+            SidecarBuilder builder,
+            CompletableFuture<Optional<ParquetSource>> encoded) {
+        Map<Long, byte[]> sections = builder.finish(scheduler);
+        Optional<ParquetSource> data = scheduler.await(encoded);
+        PartToken token =
+                new PartToken(tableId, name, data.map(ParquetSource::size).orElse(0L));
+        int footerChecksum = data.map(ParquetSource::footerChecksum).orElse(0);
+        byte[] sidecar = new Sidecar(builder.rows(), token.dataSize(), footerChecksum, sections).encode();
+        return token.storedIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
+    }
+
+    /** Only the store's time counts: no yielding of a build could shorten the writer's own work. */
+    private Duration timed(Runnable request) {
+        long startNanos = scheduler.nanoTime();
+        request.run();
+        return scheduler.since(startNanos);
     }
 
     private static int countRow(int earlierRows) {

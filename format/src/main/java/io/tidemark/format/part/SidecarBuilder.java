@@ -12,118 +12,100 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Computes a part's record keys and index entries on other threads, while the caller encodes the data file. */
+/** Computes a part's record keys and index entries. */
 final class SidecarBuilder {
-    private static final int BATCH_ROWS = 512;
-    private static final int MAX_WAITING_ROWS = 16_384;
+    /** Waking a thread can take longer than sorting fewer. */
     private static final int ROWS_WORTH_A_THREAD = 32_768;
+
     private static final long MAX_KEY_BYTES = 256L << 20;
 
-    private final Scheduler scheduler;
+    private record Section(long id, Supplier<byte[]> finish) {}
+
     private final List<Column> input;
-    private final CompletableFuture<List<Section>> sections;
-    private CompletableFuture<?> running;
-    private List<Object[]> waiting = new ArrayList<>();
+    private final List<Section> sections = new ArrayList<>();
+    /** The record keys and their index share one encoding. */
+    private final Map<List<Column>, Keys> keysByColumns = new LinkedHashMap<>();
+
     private int rows;
 
-    SidecarBuilder(Scheduler scheduler, CompletableFuture<TableSpec> table, PartKind kind, List<Column> input) {
-        this.scheduler = scheduler;
+    SidecarBuilder(TableSpec table, PartKind kind, List<Column> input) {
         this.input = input;
-        this.sections = table.thenApply(spec -> sectionsOf(spec, kind));
-        this.running = sections;
-    }
-
-    /** Keeps the row until a later batch, so it must not change. */
-    void add(Object[] row) {
-        waiting.add(row);
-        rows++;
-        if (waiting.size() >= MAX_WAITING_ROWS || (waiting.size() >= BATCH_ROWS && running.isDone())) {
-            List<Object[]> batch = takeBatch();
-            running = scheduler.start(() -> scheduler.await(sections).forEach(section -> section.add(batch)));
-        }
-    }
-
-    /** Sorts and encodes the sections, side by side, and returns them by id. */
-    Map<Long, byte[]> finish() {
-        List<Object[]> batch = takeBatch();
-        List<Section> all = scheduler.await(sections);
-        List<byte[]> encoded = scheduler.map(all, 1 + rows / ROWS_WORTH_A_THREAD, section -> {
-            section.add(batch);
-            return section.finish.get();
-        });
-        Map<Long, byte[]> byId = new LinkedHashMap<>();
-        for (int i = 0; i < all.size(); i++) {
-            byId.put(all.get(i).id, encoded.get(i));
-        }
-        return byId;
-    }
-
-    private List<Object[]> takeBatch() {
-        scheduler.await(running);
-        List<Object[]> batch = waiting;
-        waiting = new ArrayList<>();
-        return batch;
-    }
-
-    private List<Section> sectionsOf(TableSpec table, PartKind kind) {
-        List<Section> all = new ArrayList<>();
         if (table.schema().keyed()) {
             KeySetBuilder keys = new KeySetBuilder();
-            all.add(new Section(Sidecar.KEYS, table.schema().keyColumns(), keys::add, keys::finish));
+            addSection(Sidecar.KEYS, table.schema().keyColumns(), keys::add, keys::finish);
         }
         if (kind == PartKind.ROWS) {
             for (IndexSpec index : table.indexes()) {
                 RunBuilder run = new RunBuilder(index.layout());
-                all.add(new Section(
+                addSection(
                         index.id(),
                         index.columns(),
                         run::add,
-                        () -> run.finish().bytes()));
+                        () -> run.finish().bytes());
             }
         }
-        return all;
     }
 
-    private final class Section {
-        private final long id;
+    void add(List<Object[]> batch) {
+        rows += batch.size();
+        keysByColumns.values().forEach(keys -> keys.add(batch));
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    /** Sorts and encodes the sections, and returns them by id. A part with no rows has none. */
+    Map<Long, byte[]> finish(Scheduler scheduler) {
+        List<Section> all = rows == 0 ? List.of() : sections;
+        List<byte[]> encoded = scheduler.map(
+                all, 1 + rows / ROWS_WORTH_A_THREAD, section -> section.finish().get());
+        Map<Long, byte[]> byId = new LinkedHashMap<>();
+        for (int i = 0; i < all.size(); i++) {
+            byId.put(all.get(i).id(), encoded.get(i));
+        }
+        return byId;
+    }
+
+    private void addSection(long id, List<Column> columns, Consumer<KeyBatch> sink, Supplier<byte[]> finish) {
+        sections.add(new Section(id, finish));
+        keysByColumns.computeIfAbsent(columns, Keys::new).sinks.add(sink);
+    }
+
+    private final class Keys {
         private final int[] positions;
         private final KeyBatchBuilder keys;
-        private final Consumer<KeyBatch> sink;
-        private final Supplier<byte[]> finish;
+        private final List<Consumer<KeyBatch>> sinks = new ArrayList<>();
         private long keyBytes;
 
-        Section(long id, List<Column> columns, Consumer<KeyBatch> sink, Supplier<byte[]> finish) {
+        Keys(List<Column> columns) {
             List<Integer> inputIds = input.stream().map(Column::id).toList();
-            this.id = id;
             this.positions = columns.stream()
                     .mapToInt(column -> inputIds.indexOf(column.id()))
                     .toArray();
             this.keys = new KeyBatchBuilder(columns, columns);
-            this.sink = sink;
-            this.finish = finish;
         }
 
-        void add(List<Object[]> rows) {
+        void add(List<Object[]> batch) {
             Object[] values = new Object[positions.length];
             keys.clear();
-            for (Object[] row : rows) {
+            for (Object[] row : batch) {
                 for (int i = 0; i < positions.length; i++) {
                     // A column that was added after the writer began is null in its files.
                     values[i] = positions[i] < 0 ? null : row[positions[i]];
                 }
                 keys.add(values);
             }
-            KeyBatch batch = keys.batch();
-            keyBytes += batch.offsets()[batch.count()];
+            KeyBatch encoded = keys.batch();
+            keyBytes += encoded.offsets()[encoded.count()];
             if (keyBytes > MAX_KEY_BYTES) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write a part with more than " + (MAX_KEY_BYTES >> 20)
                         + " MiB of keys for one index. Split its rows over several parts.");
             }
-            sink.accept(batch);
+            sinks.forEach(sink -> sink.accept(encoded));
         }
     }
 }

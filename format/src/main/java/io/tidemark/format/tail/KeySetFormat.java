@@ -6,8 +6,10 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.parquet.page.Codecs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The record keys of one part, in row order. Hashes come first, so that a server can take a commit into its tail
@@ -56,8 +58,9 @@ final class KeySetFormat {
         }
         byte[] stored = plain.put(keys.bytes(), 0, offsets[keys.count()]).array();
         if (stored.length >= LEAST_BYTES_TO_COMPRESS) {
-            byte[] compressed = Zstd.compress(stored, 1);
-            stored = compressed.length < stored.length ? compressed : stored;
+            byte[] compressed = new byte[Codecs.zstdBound(stored.length)];
+            int length = Codecs.compressZstd(1, stored, stored.length, compressed);
+            stored = length < stored.length ? Arrays.copyOf(compressed, length) : stored;
         }
         return BLOCK.seal(allocate(Integer.BYTES + stored.length)
                 .putInt(plain.capacity())

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * Keeps no more requests in flight than a rate needs of a store that has no queue. A store that slows down so gets less at once,
  * long before the governor hears of a slow write.
  */
-final class Window {
+final class RequestWindow {
     private static final int READS_PER_MEDIAN = 16;
     private static final int MEDIANS_KEPT = 256;
 
@@ -26,7 +26,7 @@ final class Window {
     private int inFlight;
     private long changedNanos;
 
-    Window(Scheduler scheduler) {
+    RequestWindow(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.changedNanos = scheduler.nanoTime();
     }
@@ -35,10 +35,11 @@ final class Window {
         change(() -> rate = newRate);
     }
 
-    void enter() {
+    /** The caller may begin when the future ends, and must then {@link #leave}. */
+    CompletableFuture<?> enter() {
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         change(() -> waiting.add(turn));
-        scheduler.await(turn);
+        return turn;
     }
 
     void leave() {
