@@ -8,11 +8,12 @@ memory=${BENCH_DIR:-/dev/shm/tidemark-ingest}
 table=$1 store=$2 rate=$3
 shift 3
 mkdir -p "$disk" "$memory"
-export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms4g -Xmx4g}
+# A virtual machine can take 200 ms to hand a growing heap its next pages, which would pass for the build's doing.
+export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms3g -Xmx3g -XX:+AlwaysPreTouch}
 
 # The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
 flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 32 --min-commits "${MIN_COMMITS:-2000}"
-  --server-heap-mib 4000 --worker-heap-mib 5000)
+  --server-heap-mib 4000 --server-jvm=-Xms4000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 5000)
 
 case $table/$store in
   narrow/folder) flags+=(--rows 300000000) ;;
@@ -22,12 +23,12 @@ case $table/$store in
   *) echo "Unknown table '$table' or store '$store'" >&2 && exit 2 ;;
 esac
 
-# The CPUs of the nodes, of the writers and of MinIO. At the standard rate a folder and a MinIO experiment fit side by side.
+# The CPUs of the nodes, of the writers and of MinIO.
 case $store/$rate in
   folder/10) nodes=0-7 writers=8-13 ;;
   folder/1) nodes=0-3 writers=4-5 ;;
   minio/10) nodes=0-4 writers=9-13 minio=5-8 ;;
-  minio/1) nodes=6-9 writers=12-13 minio=10-11 ;;
+  minio/1) nodes=0-3 writers=4-5 minio=${MINIO_CPUS:-6-7} ;;
   *) echo "Unknown store '$store' or rate '$rate'" >&2 && exit 2 ;;
 esac
 

@@ -10,10 +10,8 @@ import java.util.Map;
  * a build always ends and upkeep keeps up. Not thread-safe.
  */
 public final class Governor {
-    private static final double GENTLE_RATE = 200;
-    private static final double GENTLE_RATE_PER_SLOT = 10;
-    /** Even a gentle rate can be too much for a store of two cores, and a build can wait where upkeep cannot. */
-    private static final double LEAST_BUILD_SHARE_OF_GENTLE = 0.25;
+    private static final double LEAST_RATE = 200;
+    private static final double LEAST_RATE_PER_SLOT = 10;
     /** A little less than upkeep needs, so that it can give way for a while. A growing tail then raises the floor. */
     private static final double UPKEEP_PER_INGEST = 2;
 
@@ -41,10 +39,9 @@ public final class Governor {
     public void wrote(Write write, int slots, long nowNanos) {
         boolean wasPaced = ingest.steady(nowNanos);
         ingest.add(write, nowNanos);
-        double gentle = GENTLE_RATE + GENTLE_RATE_PER_SLOT * slots;
-        double leastUpkeep = gentle + UPKEEP_PER_INGEST * ingest.loadPerSecond();
-        upkeep.setBounds(leastUpkeep, leastUpkeep, nowNanos);
-        build.setBounds(gentle * LEAST_BUILD_SHARE_OF_GENTLE, gentle, nowNanos);
+        double least = LEAST_RATE + LEAST_RATE_PER_SLOT * slots;
+        upkeep.setFloor(least + UPKEEP_PER_INGEST * ingest.loadPerSecond(), nowNanos);
+        build.setFloor(least, nowNanos);
         steer(write, wasPaced, nowNanos);
     }
 
@@ -107,7 +104,7 @@ public final class Governor {
             UsualLatency.Verdict verdict = usual.judge(nanos);
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
         }
-        if (usual.addAndTellIfWrong(nanos, undisturbed)) {
+        if (usual.addAndTellIfTooKind(nanos, undisturbed)) {
             lanes.forEach(LaneRate::startOver);
         }
     }

@@ -4,18 +4,20 @@ import java.time.Duration;
 
 /** The {@link Load} a second of one lane's tasks together. It grows while writes are as usual, and slow ones cut it. */
 final class LaneRate {
-    // Logarithms of the steps. They balance when one write in seven is slow, or one in a hundred takes twice the usual
-    // p99.
-    private static final double GROWTH = 0.025;
-    private static final double CUT_IF_SLOW = 0.16;
-    private static final double LEAST_CUT_IF_STALLED = 0.6;
-    private static final double CUT_PER_DOUBLED_STALL = 2;
-    private static final double DEEPEST_CUT = 3;
+    // Logarithms of the steps. They balance when one write in seven is slow, or when stalls come a little more often than usual.
+    private static final double GROWTH = 0.008;
+    private static final double CUT_IF_SLOW = 0.05;
+    private static final double LEAST_CUT_IF_STALLED = 0.4;
+    private static final double CUT_PER_DOUBLED_STALL = 2.5;
+    private static final double DEEPEST_CUT = 2.3;
     private static final int WRITES_PER_LONE_STALL = 100;
-    /** Until it first does harm, an eager rate doubles every four writes, but at most twice a second. */
-    private static final double FIRST_GROWTH = 0.17;
-    /** The sum of cuts that ends the first growth. Chance alone reaches it in about ten seconds. */
-    private static final double HARM = 1.1;
+
+    /** A rush doubles an eager rate about twice a second, until it does harm. Small steps would take minutes to show that. */
+    private static final double RUSH_GROWTH = 0.17;
+    /** The sum of cuts that ends a rush. */
+    private static final double HARM = 0.9;
+    /** Two minutes of being held back. The harm may have passed, and a rush costs a few slow writes. */
+    private static final double WEIGHT_BETWEEN_RUSHES = 1000;
 
     /** A rate that holds tasks for less of their time is not what limits them, so more of it would be untested. */
     private static final double LIMITING_SHARE = 0.25;
@@ -31,9 +33,9 @@ final class LaneRate {
     private double rate;
     private double floor;
     private long aboveFloorNanos;
-    private double start;
-    private boolean judged;
     private double harm;
+    private double rateBeforeRush;
+    private double weightSinceRush;
     private int tasks;
     private long busyNanos;
     private long stallNanos;
@@ -52,10 +54,9 @@ final class LaneRate {
         heldReportNanos = nowNanos;
     }
 
-    void setBounds(double newFloor, double newStart, long nowNanos) {
+    void setFloor(double newFloor, long nowNanos) {
         floor = newFloor;
-        start = newStart;
-        rate = Math.max(rate, judged ? floor : start);
+        rate = Math.max(rate, floor);
         if (rate > floor * NEAR_FLOOR) {
             aboveFloorNanos = nowNanos;
         }
@@ -70,8 +71,8 @@ final class LaneRate {
 
     /** The rates so far were judged by a wrong measure. */
     void startOver() {
-        rate = start;
-        harm = 0;
+        rate = floor;
+        rush();
     }
 
     /** Averages the workers' reports. */
@@ -98,7 +99,6 @@ final class LaneRate {
             return;
         }
 
-        judged = true;
         writesSinceStall++;
         if (verdict.slow()) {
             cut(
@@ -106,8 +106,18 @@ final class LaneRate {
                             * (verdict.stalled() ? cutForStall(verdict, weight, startNanos, nowNanos) : CUT_IF_SLOW),
                     nowNanos);
         } else if (limiting(nowNanos)) {
-            rate *= Math.exp(weight * (rushing() ? FIRST_GROWTH : GROWTH));
+            rate *= Math.exp(weight * (rushing() ? RUSH_GROWTH : GROWTH));
+            weightSinceRush += rushing() ? 0 : weight;
+            if (weightSinceRush > WEIGHT_BETWEEN_RUSHES) {
+                rush();
+            }
         }
+    }
+
+    private void rush() {
+        harm = 0;
+        weightSinceRush = 0;
+        rateBeforeRush = rate;
     }
 
     private boolean rushing() {
@@ -116,11 +126,11 @@ final class LaneRate {
 
     private void cut(double step, long nowNanos) {
         rate *= Math.exp(-step);
-        if (rushing() && limiting(nowNanos) && rate > start) {
+        if (rushing() && limiting(nowNanos) && rate > floor * NEAR_FLOOR) {
             harm += step;
             if (!rushing()) {
                 // The rate has doubled a few times since the harm began.
-                rate = Math.sqrt(rate * start);
+                rate = Math.sqrt(rate * Math.max(floor, rateBeforeRush));
             }
         }
         rate = Math.max(floor, rate);

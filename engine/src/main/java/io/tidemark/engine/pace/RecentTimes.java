@@ -19,13 +19,6 @@ final class RecentTimes {
         return ++added;
     }
 
-    void scaleAllBut(int newest, double factor) {
-        for (long i = added - size(); i < added - newest; i++) {
-            int at = (int) (i % nanos.length);
-            nanos[at] = Math.round(nanos[at] * factor);
-        }
-    }
-
     long least() {
         return Arrays.stream(nanos, 0, size()).min().orElseThrow();
     }

@@ -15,32 +15,42 @@ final class UsualLatency {
 
     private static final int MOST_SAMPLES = 1024;
     private static final int LEAST_SAMPLES = 32;
+    private static final int SAMPLES_BETWEEN_MEDIANS = 8;
     private static final int SAMPLES_OF_A_FALL = 128;
-    private static final double MARGIN = 1.1;
-    private static final double MOVED = 1.25;
-    /** Below a millisecond or so, differences are scheduling noise. */
-    private static final long MARGIN_NANOS = Duration.ofMillis(1).toNanos();
+    private static final double MARGIN = 1.03;
+    private static final double MOST_SHIFT = 0.1;
+    private static final double RISEN = 1.15;
+    /** Smaller differences are scheduling noise. */
+    private static final double NOISE_NANOS = 300_000;
 
     private final RecentTimes lastUndisturbed = new RecentTimes(LEAST_SAMPLES);
     private final RecentTimes last = new RecentTimes(SAMPLES_OF_A_FALL);
+    private final RecentTimes lastFew = new RecentTimes(LEAST_SAMPLES);
+    private long lastMedian;
     private RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
     private RecentTimes.@Nullable Quantiles usual;
 
-    /** Returns whether the write shows that earlier ones were judged by a wrong measure. */
-    boolean addAndTellIfWrong(long nanos, boolean wasUndisturbed) {
+    /** Returns whether the write shows that earlier ones were judged too kindly. */
+    boolean addAndTellIfTooKind(long nanos, boolean wasUndisturbed) {
         RecentTimes.Quantiles before = usual;
+        if (lastFew.add(nanos) % SAMPLES_BETWEEN_MEDIANS == 0) {
+            lastMedian = lastFew.quantiles().p50();
+        }
         // Writes that are much faster, even under load, show that it learned during a cold start or an outage.
         if (last.add(nanos) % SAMPLES_OF_A_FALL == 0 && before != null && farAbove(before, last.quantiles())) {
-            undisturbed = new RecentTimes(MOST_SAMPLES);
-            usual = null;
+            forget();
             return true;
         }
-        if (wasUndisturbed) {
-            lastUndisturbed.add(nanos);
-            if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
-                followMedian();
-                usual = undisturbed.quantiles();
-            }
+        if (!wasUndisturbed) {
+            return false;
+        }
+        // Writes that stay slower when all has yielded have another cause, such as a store that others use too.
+        if (lastUndisturbed.add(nanos) % LEAST_SAMPLES == 0
+                && before != null
+                && above(lastUndisturbed.quantiles().p50(), before.p50(), RISEN)) {
+            forget();
+        } else if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
+            usual = undisturbed.quantiles();
         }
         return false;
     }
@@ -53,19 +63,14 @@ final class UsualLatency {
         RecentTimes.Quantiles known = Objects.requireNonNull(usual);
         // A few samples have no p99 to speak of, so the tail is taken to be at least exponential.
         long p99 = Math.max(known.p99(), known.p90() + (known.p90() - known.p50()) * 3 / 2);
-        return new Verdict(above(nanos, known.p90(), MARGIN), nanos / (p99 * MARGIN + MARGIN_NANOS));
+        // Index entries make every write a little slower, and no yielding changes that.
+        long shift = Math.clamp(lastMedian - known.p50(), 0, (long) (MOST_SHIFT * known.p50()));
+        return new Verdict(above(nanos - shift, known.p90(), MARGIN), (nanos - shift) / (p99 * MARGIN + NOISE_NANOS));
     }
 
-    /**
-     * A median that moves although all has yielded has another cause, such as a store that others use too. The tail moves along:
-     * learning it anew from a few samples would excuse what the least pace does to it.
-     */
-    private void followMedian() {
-        long before = undisturbed.quantiles().p50();
-        long now = lastUndisturbed.quantiles().p50();
-        if (above(Math.max(now, before), Math.min(now, before), MOVED)) {
-            undisturbed.scaleAllBut(LEAST_SAMPLES, (double) now / Math.max(1, before));
-        }
+    private void forget() {
+        undisturbed = new RecentTimes(MOST_SAMPLES);
+        usual = null;
     }
 
     private static boolean farAbove(RecentTimes.Quantiles before, RecentTimes.Quantiles now) {
@@ -73,6 +78,6 @@ final class UsualLatency {
     }
 
     private static boolean above(long nanos, long limit, double ratio) {
-        return nanos > limit * ratio + MARGIN_NANOS;
+        return nanos > limit * ratio + NOISE_NANOS;
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.pace;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.task.Lane;
@@ -19,6 +21,7 @@ class GovernorTest {
 
     private final Governor governor = new Governor(0);
     private final Random random = new Random(1);
+    private final List<Long> times = new ArrayList<>();
     private long gapMillis = 150;
     private double roundsInTail = 1;
     private long now;
@@ -57,6 +60,34 @@ class GovernorTest {
     }
 
     @Test
+    void learnsTheUsualInTheMiddleOfABuild() {
+        build(30, used -> 1);
+        assertThat(build(30, used -> 1)).isGreaterThan(0.5 * DEMAND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void keepsThePromiseOnAStoreWhoseQueueGrowsWithTheLoad(long gap) {
+        gapMillis = gap;
+        assertThat(p99RiseWith(used -> 1 + random.nextExponential() * Math.pow(used / 8000, 2))).isLessThan(1.2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void keepsThePromiseOnAStoreThatStallsMoreOftenWithTheLoad(long gap) {
+        gapMillis = gap;
+        assertThat(p99RiseWith(used -> random.nextDouble() < used / 100_000 ? 1 + 3 * random.nextDouble() : 1)).isLessThan(1.2);
+    }
+
+    @Test
+    void triesAgainWhenHarmHasPassed() {
+        idle(60, 1);
+        build(60, used -> used > 500 ? 3 : 1);
+        build(180, used -> 1);
+        assertThat(build(60, used -> 1)).isGreaterThan(0.8 * DEMAND);
+    }
+
+    @Test
     void setsNoLimitForATrickle() {
         gapMillis = 1500;
         idle(120, 1);
@@ -67,7 +98,7 @@ class GovernorTest {
     void aBuildBeginsGentlyAndNeverStops() {
         idle(60, 1);
         assertThat(governor.pace(now).build()).isBetween(100.0, 500.0);
-        assertThat(build(2, used -> 10)).isBetween(50.0, 200.0);
+        assertThat(build(2, used -> 10)).isBetween(100.0, 500.0);
     }
 
     @Test
@@ -122,7 +153,7 @@ class GovernorTest {
             governor.wrote(
                     new Write("table", Duration.ofMillis(900 - 100 * i), BYTES, roundsInTail), SLOTS, now + i * MILLI);
         }
-        assertThat(governor.pace(now).build()).isBetween(before / 2, before / 1.5);
+        assertThat(governor.pace(now).build()).isBetween(before / 2, before / 1.25);
     }
 
     @Test
@@ -133,7 +164,20 @@ class GovernorTest {
         double before = governor.pace(now).build();
         now += 1000 * MILLI;
         write(10);
-        assertThat(governor.pace(now).build()).isLessThan(before / 10);
+        assertThat(governor.pace(now).build()).isLessThan(before / 8);
+    }
+
+    private double p99RiseWith(DoubleUnaryOperator slowdownOfLoad) {
+        idle(600, 1);
+        double before = takeP99();
+        build(600, slowdownOfLoad);
+        return takeP99() / before;
+    }
+
+    private double takeP99() {
+        long p99 = times.stream().sorted().toList().get(times.size() * 99 / 100);
+        times.clear();
+        return (double) p99;
     }
 
     private void idle(int seconds, double slowdown) {
@@ -160,6 +204,7 @@ class GovernorTest {
     private void write(double slowdown) {
         now += gapMillis * MILLI;
         long nanos = (long) ((10 + random.nextExponential() * 3) * MILLI * slowdown);
+        times.add(nanos);
         governor.wrote(new Write("table", Duration.ofNanos(nanos), BYTES, roundsInTail), SLOTS, now);
     }
 }
