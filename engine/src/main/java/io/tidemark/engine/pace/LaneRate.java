@@ -4,20 +4,14 @@ import java.time.Duration;
 
 /** The {@link Load} a second of one lane's tasks together. It grows while writes are as usual, and slow ones cut it. */
 final class LaneRate {
-    // Logarithms of the steps. They balance when one write in seven is slow, or when stalls come a little more often than usual.
+    // Logarithms of the steps. They balance when one write in seven is slow, or when stalls come a little more often
+    // than usual.
     private static final double GROWTH = 0.008;
     private static final double CUT_IF_SLOW = 0.05;
     private static final double LEAST_CUT_IF_STALLED = 0.4;
     private static final double CUT_PER_DOUBLED_STALL = 2.5;
     private static final double DEEPEST_CUT = 2.3;
     private static final int WRITES_PER_LONE_STALL = 100;
-
-    /** A rush doubles an eager rate about twice a second, until it does harm. Small steps would take minutes to show that. */
-    private static final double RUSH_GROWTH = 0.17;
-    /** The sum of cuts that ends a rush. */
-    private static final double HARM = 0.9;
-    /** Two minutes of being held back. The harm may have passed, and a rush costs a few slow writes. */
-    private static final double WEIGHT_BETWEEN_RUSHES = 1000;
 
     /** A rate that holds tasks for less of their time is not what limits them, so more of it would be untested. */
     private static final double LIMITING_SHARE = 0.25;
@@ -30,12 +24,10 @@ final class LaneRate {
     private static final long AFTERMATH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final boolean eager;
+    private final Rush rush = new Rush();
     private double rate;
     private double floor;
     private long aboveFloorNanos;
-    private double harm;
-    private double rateBeforeRush;
-    private double weightSinceRush;
     private int tasks;
     private long busyNanos;
     private long stallNanos;
@@ -72,7 +64,7 @@ final class LaneRate {
     /** The rates so far were judged by a wrong measure. */
     void startOver() {
         rate = floor;
-        rush();
+        rush.begin();
     }
 
     /** Averages the workers' reports. */
@@ -106,34 +98,14 @@ final class LaneRate {
                             * (verdict.stalled() ? cutForStall(verdict, weight, startNanos, nowNanos) : CUT_IF_SLOW),
                     nowNanos);
         } else if (limiting(nowNanos)) {
-            rate *= Math.exp(weight * (rushing() ? RUSH_GROWTH : GROWTH));
-            weightSinceRush += rushing() ? 0 : weight;
-            if (weightSinceRush > WEIGHT_BETWEEN_RUSHES) {
-                rush();
-            }
+            rate *= Math.exp(weight * (eager && rush.isOn(nowNanos) ? Rush.GROWTH : GROWTH));
         }
-    }
-
-    private void rush() {
-        harm = 0;
-        weightSinceRush = 0;
-        rateBeforeRush = rate;
-    }
-
-    private boolean rushing() {
-        return eager && harm < HARM;
     }
 
     private void cut(double step, long nowNanos) {
-        rate *= Math.exp(-step);
-        if (rushing() && limiting(nowNanos) && rate > floor * NEAR_FLOOR) {
-            harm += step;
-            if (!rushing()) {
-                // The rate has doubled a few times since the harm began.
-                rate = Math.sqrt(rate * Math.max(floor, rateBeforeRush));
-            }
-        }
-        rate = Math.max(floor, rate);
+        boolean rushed = eager && rush.isOn(nowNanos) && limiting(nowNanos) && rate > floor * NEAR_FLOOR;
+        double most = rushed ? rush.cut(step, rate, nowNanos) : rate;
+        rate = Math.max(floor, Math.min(most, rate * Math.exp(-step)));
     }
 
     /** Chance seldom takes writes far past the usual p99 twice in a row, and those that go far are what raises it. */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.pace;
 
-import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
