@@ -1,47 +1,45 @@
 package io.tidemark.engine.read;
 
-import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.state.TableState;
-import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Uses the time that a distant store takes to confirm the end of the log: meanwhile the lookup runs on the state that
- * is known already. That run's answer is thrown away. The real one only finds its reads done or under way.
+ * Uses the time that a store takes to confirm the end of the log: meanwhile one lookup begins on the state that is known
+ * already. That answer stands only if the confirmed state is the same one.
  */
 final class HeadStart {
     private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
 
-    /** A quicker confirmation is not worth doing any work twice. */
-    private static final Duration SLOW_CONFIRMATION = Duration.ofMillis(25);
+    private record Early(long instant, Answer answer) {}
 
     private final TableSource source;
-    private final Fanout fanout;
-    private final Scheduler scheduler;
-    private volatile boolean slow;
+    private final Function<TableState, Answer> lookup;
+    private @Nullable Early early;
 
-    HeadStart(TableSource source, Fanout fanout, Scheduler scheduler) {
+    HeadStart(TableSource source, Function<TableState, Answer> lookup) {
         this.source = source;
-        this.fanout = fanout;
-        this.scheduler = scheduler;
+        this.lookup = lookup;
     }
 
-    /** Returns {@link TableSource#fresh}. If that has been slow, another thread runs {@code early} meanwhile. */
-    TableState fresh(Consumer<TableState> early) {
-        if (slow) {
-            fanout.startIfFree(() -> {
-                try {
-                    early.accept(source.known());
-                } catch (RuntimeException e) {
-                    LOG.debug("A head start failed; the real lookup reports its own errors", e);
-                }
-            });
+    /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
+    Answer answer(Predicate<TableState> worthwhile) {
+        TableState fresh = source.fresh(() -> begin(worthwhile));
+        return early != null && early.instant() == fresh.instant() ? early.answer() : lookup.apply(fresh);
+    }
+
+    private void begin(Predicate<TableState> worthwhile) {
+        try {
+            TableState known = source.known();
+            if (worthwhile.test(known)) {
+                early = new Early(known.instant(), lookup.apply(known));
+                var unused = early.answer().hasNext();
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("A head start failed; it fails again for the caller if the state is the latest", e);
         }
-        long startNanos = scheduler.nanoTime();
-        TableState state = source.fresh();
-        slow = scheduler.since(startNanos).compareTo(SLOW_CONFIRMATION) > 0;
-        return state;
     }
 }

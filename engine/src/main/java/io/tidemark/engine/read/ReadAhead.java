@@ -25,6 +25,7 @@ final class ReadAhead extends PullIterator<Row> {
     private final Reads reads;
     private final Deque<CompletableFuture<Iterator<Row>>> running = new ArrayDeque<>();
     private Iterator<Row> current = Collections.emptyIterator();
+    private boolean begun;
 
     ReadAhead(Scheduler scheduler, int depth, Reads reads) {
         this.scheduler = scheduler;
@@ -45,8 +46,15 @@ final class ReadAhead extends PullIterator<Row> {
             } else {
                 current = scheduler.await(running.removeFirst());
             }
+            if (!current.hasNext()) {
+                startMore();
+            }
+        }
+        // Not before the second row is wanted, because a head start takes one and may then be dropped.
+        if (begun) {
             startMore();
         }
+        begun = true;
         return current.next();
     }
 

@@ -25,7 +25,7 @@ final class RowFetcher {
     private record Fetched(List<Row> rows, FileCheck check) {}
 
     private final TableView view;
-    private final SharedFetches fetches;
+    private final KeptFetches fetches;
     private final KeyRanges ranges;
     private final ReadTrace trace;
     private final int wantedColumns;
@@ -38,7 +38,7 @@ final class RowFetcher {
 
     RowFetcher(
             TableView view,
-            SharedFetches fetches,
+            KeptFetches fetches,
             IndexSpec index,
             KeyRanges ranges,
             List<Column> wanted,

@@ -36,7 +36,6 @@ public final class TableReader {
     private final TableSource source;
     private final Recovery recovery;
     private final RollingTail tail;
-    private final HeadStart headStart;
     private final Warmth warmth;
     private final long smallRunRows;
 
@@ -49,7 +48,6 @@ public final class TableReader {
                 readers.tailLoader(),
                 new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),
                 context.scheduler());
-        this.headStart = new HeadStart(source, fanout, context.scheduler());
         this.warmth = new Warmth(readers);
         this.smallRunRows = context.settings().smallRunRows();
     }
@@ -98,17 +96,15 @@ public final class TableReader {
     /** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         warmth.noteLookup();
-        SharedFetches fetches = new SharedFetches(readers);
-        TableState state = headStart.fresh(known -> {
-            Question early = question(known, indexName, condition, options);
-            if (early.ranges().oneKey()) {
-                fetches.share();
-                long limit = Math.min(options.limit(), Lookup.FIRST_BATCH - 1);
-                var unused = rows(early, known, early.start().lastAddress(), limit, fetches, new ReadTrace(false))
-                        .hasNext();
-            }
-        });
-        Question question = question(state, indexName, condition, options);
+        KeptFetches fetches = new KeptFetches(readers);
+        return new HeadStart(
+                        source,
+                        state -> answer(state, question(state, indexName, condition, options), options, fetches))
+                .answer(known ->
+                        question(known, indexName, condition, options).ranges().oneKey());
+    }
+
+    private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after) -> rows(question, now, after, options.limit(), fetches, trace);
         return new Answer(
@@ -170,7 +166,7 @@ public final class TableReader {
     }
 
     private Iterator<Row> rows(
-            Question question, TableState state, long after, long limit, SharedFetches fetches, ReadTrace trace) {
+            Question question, TableState state, long after, long limit, KeptFetches fetches, ReadTrace trace) {
         TableView view = view(state, question.start().instant());
         IndexSpec index = question.index();
         CandidateFinder finder =

@@ -9,6 +9,11 @@ public interface TableSource {
     /** A state that has every commit that was acknowledged before this call. */
     TableState fresh();
 
+    /** As {@link #fresh}. If that takes a while, the calling thread runs {@code meanwhile} as it waits. */
+    default TableState fresh(Runnable meanwhile) {
+        return fresh();
+    }
+
     /** The newest state that is at hand, which may lack commits. */
     default TableState known() {
         return fresh();

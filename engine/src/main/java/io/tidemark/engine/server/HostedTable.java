@@ -87,7 +87,15 @@ final class HostedTable implements TableSource {
 
     @Override
     public TableState fresh() {
-        TableState state = timeline.fresh().state();
+        return unlessDropped(timeline.fresh().state());
+    }
+
+    @Override
+    public TableState fresh(Runnable meanwhile) {
+        return unlessDropped(timeline.fresh(meanwhile).state());
+    }
+
+    private static TableState unlessDropped(TableState state) {
         if (state.header().dropped()) {
             throw Server.noSuchTable(state.name());
         }

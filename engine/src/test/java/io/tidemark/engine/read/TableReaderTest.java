@@ -11,14 +11,12 @@ import io.tidemark.engine.read.HandDrivenTable.Batch;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.TableState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -209,37 +207,55 @@ class TableReaderTest {
 
     @Test
     void aHeadStartOnAStaleStateLeavesTheAnswerFresh() {
+        TableState empty = table.fresh();
         table.upsert(row("changed", "A"), row("same", "A"));
         table.settle();
         TableState stale = table.fresh();
         table.upsert(row("changed", "B"));
-        AtomicInteger headStarts = new AtomicInteger();
-        TableReader distant = new TableReader(
+
+        for (TableState known : List.of(empty, stale, table.fresh())) {
+            TableReader distant = withHeadStartsOn(known);
+            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("changed"), LATEST)))
+                    .containsExactly(List.of("changed", "B", 2L));
+            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("same"), LATEST)))
+                    .containsExactly(List.of("same", "A", 1L));
+        }
+    }
+
+    @Test
+    void aHeadStartOnTheLatestStateIsTheAnswer() {
+        table.upsert(row("a", "A"));
+
+        Answer answer = withHeadStartsOn(table.fresh()).lookup("by_id", columns -> Condition.equalTo("a"), LATEST);
+
+        assertThat(answer.stats().dataReads()).isEqualTo(1);
+        assertThat(drain(answer)).containsExactly(List.of("a", "A", 0L));
+    }
+
+    private TableReader withHeadStartsOn(TableState known) {
+        return new TableReader(
                 table.context,
                 new TableSource() {
                     @Override
                     public TableState fresh() {
-                        table.scheduler.sleep(Duration.ofMillis(40));
                         return table.fresh();
                     }
 
                     @Override
+                    public TableState fresh(Runnable meanwhile) {
+                        meanwhile.run();
+                        return fresh();
+                    }
+
+                    @Override
                     public TableState known() {
-                        headStarts.incrementAndGet();
-                        return stale;
+                        return known;
                     }
 
                     @Override
                     public void reportDamagedRun(long indexId, long runId) {}
                 },
                 Scratch.IN_HEAP);
-
-        while (headStarts.get() < 4) {
-            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("changed"), LATEST)))
-                    .containsExactly(List.of("changed", "B", 2L));
-            assertThat(drain(distant.lookup("by_id", columns -> Condition.equalTo("same"), LATEST)))
-                    .containsExactly(List.of("same", "A", 1L));
-        }
     }
 
     @Test

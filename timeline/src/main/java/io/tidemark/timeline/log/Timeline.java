@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -21,6 +22,9 @@ public final class Timeline {
     /** A read waits this long for the confirmation in flight, and then starts its own beside it. */
     private static final Duration PATIENCE = Duration.ofMillis(10);
 
+    /** A quicker confirmation is not worth a change of threads. */
+    private static final Duration SLOW = Duration.ofNanos(300_000);
+
     private static final int MOST_OVERTAKERS = 4;
     private static final int MOST_BYTES_TO_REPLAY_TWICE = 256 << 10;
 
@@ -29,6 +33,7 @@ public final class Timeline {
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
+    private volatile boolean slow;
     private int overtakers;
     private final AtomicLong promisedInstant = new AtomicLong();
 
@@ -49,22 +54,37 @@ public final class Timeline {
 
     /** A head at least as new as the log was when this call began. Concurrent calls share one confirmation. */
     public Head fresh() {
-        return fresh(head.slot() > 0);
+        return await(join(Runnable::run));
     }
 
-    private Head fresh(boolean mayOvertake) {
+    /** As {@link #fresh}. If the store is slow to answer, the calling thread runs {@code meanwhile} as it waits. */
+    public Head fresh(Runnable meanwhile) {
+        if (!slow) {
+            return fresh();
+        }
+        CompletableFuture<Head> confirmation = join(scheduler::start);
+        meanwhile.run();
+        return await(confirmation);
+    }
+
+    /** Never a confirmation in flight: it may have looked before this call began. */
+    private CompletableFuture<Head> join(Executor starter) {
         CompletableFuture<Head> confirmation;
         boolean first;
         synchronized (this) {
-            // Never a confirmation in flight: it may have looked before this call began.
             confirmation = Objects.requireNonNullElseGet(nextConfirmation, CompletableFuture::new);
             first = !confirming;
             confirming = true;
             nextConfirmation = first ? null : confirmation;
         }
         if (first) {
-            confirm(confirmation);
-        } else if (mayOvertake && !scheduler.awaitDone(confirmation, PATIENCE) && claimToOvertake(confirmation)) {
+            starter.execute(() -> confirm(confirmation));
+        }
+        return confirmation;
+    }
+
+    private Head await(CompletableFuture<Head> confirmation) {
+        if (head.slot() > 0 && !scheduler.awaitDone(confirmation, PATIENCE) && claimToOvertake(confirmation)) {
             complete(confirmation, this::overtake);
             synchronized (this) {
                 overtakers--;
@@ -104,7 +124,9 @@ public final class Timeline {
     }
 
     private void confirm(CompletableFuture<Head> confirmation) {
+        long startNanos = scheduler.nanoTime();
         complete(confirmation, () -> head.slot() == 0 ? load() : advance(readToEnd(head)));
+        slow = scheduler.since(startNanos).compareTo(SLOW) > 0;
         CompletableFuture<Head> next;
         synchronized (this) {
             next = nextConfirmation;
@@ -144,7 +166,9 @@ public final class Timeline {
         List<byte[]> batches = readAfter(from.slot());
         boolean light = batches.size() < SLOTS_PER_BOUNDARY_CHECK
                 && batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_TO_REPLAY_TWICE;
-        return light && log.trusts(from.slot() + 1) ? advance(replay(from, batches)) : fresh(false);
+        return light && log.trusts(from.slot() + 1)
+                ? advance(replay(from, batches))
+                : scheduler.await(join(Runnable::run));
     }
 
     private Head load() {
