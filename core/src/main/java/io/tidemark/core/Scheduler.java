@@ -32,6 +32,16 @@ public interface Scheduler {
     /** Returns whether the future is done, normally or not. */
     boolean awaitDone(CompletableFuture<?> future, Duration timeout);
 
+    /** Runs brief work that very many threads may have at once. Only a few compute at a time; those that wait don't count. */
+    default <T> T inTurn(Supplier<T> work) {
+        return work.get();
+    }
+
+    /** Makes a call that waits for the network, and lets another thread have this one's turn meanwhile. */
+    default <T> T blocking(Supplier<T> call) {
+        return call.get();
+    }
+
     default CompletableFuture<?> start(Runnable work) {
         return fork(() -> {
             work.run();

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 
 /** Real time and platform threads, which the operating system preempts, so sorting cannot starve a heartbeat. */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
+    private final Turns turns = new Turns(2 * Runtime.getRuntime().availableProcessors());
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
@@ -49,7 +50,21 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public <T> T inTurn(Supplier<T> work) {
+        return turns.during(work);
+    }
+
+    @Override
+    public <T> T blocking(Supplier<T> call) {
+        return turns.without(call);
+    }
+
+    @Override
     public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+        return future.isDone() || blocking(() -> block(future, timeout));
+    }
+
+    private static boolean block(CompletableFuture<?> future, Duration timeout) {
         try {
             future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
             return true;

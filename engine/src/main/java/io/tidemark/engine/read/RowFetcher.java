@@ -7,6 +7,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.BulkReads;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
@@ -56,7 +57,9 @@ final class RowFetcher {
 
     /** Addresses must ascend, and name files that are in the table. */
     List<Row> fetch(long[] addresses) {
-        List<Fetched> fetched = view.fanout().map(byFile(addresses), this::fetch);
+        boolean bulk = addresses.length > Lookup.FIRST_BATCH;
+        List<Fetched> fetched =
+                view.fanout().map(byFile(addresses), file -> bulk ? BulkReads.during(() -> fetch(file)) : fetch(file));
         view.liveness().confirm(fetched.stream().map(Fetched::check).toList());
         List<Row> live = new ArrayList<>();
         for (Fetched ofFile : fetched) {

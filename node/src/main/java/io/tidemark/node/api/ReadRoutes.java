@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Scans, lookups, and the check of one against the other. */
 record ReadRoutes(Server server, Scheduler scheduler) {
@@ -101,9 +102,20 @@ record ReadRoutes(Server server, Scheduler scheduler) {
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
-        try (Answer answer = read(exchange, reader -> reader.lookup(Paths.index(exchange), condition, options))) {
+        Supplier<Answer> lookup =
+                () -> read(exchange, reader -> reader.lookup(Paths.index(exchange), condition, options));
+        try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
             reply.send(answer, true, explain);
         }
+    }
+
+    /** Lookups of one value come by the thousand, and most end with their first row. */
+    private Answer beginInTurn(Supplier<Answer> lookup) {
+        return scheduler.inTurn(() -> {
+            Answer answer = lookup.get();
+            var unused = answer.hasNext();
+            return answer;
+        });
     }
 
     private Verification verify(Exchange exchange) {

@@ -17,9 +17,14 @@ final class MissGate {
     private static final double SMOOTHING = 1.0 / 32;
     private static final double SHRINK = 0.97;
 
+    /** While both kinds wait, one miss in this many is of a large answer. */
+    private static final int SHARE_OF_BULK = 4;
+
     private final Scheduler scheduler;
     private final int most;
     private final Queue<CompletableFuture<?>> waiting = new ArrayDeque<>();
+    private final Queue<CompletableFuture<?>> waitingInBulk = new ArrayDeque<>();
+    private long admitted;
     private double limit = FIRST;
     private int running;
     private int samples;
@@ -32,10 +37,10 @@ final class MissGate {
     }
 
     /** Returns whether the caller had to wait. Either way it must {@link #leave}. */
-    boolean enter() {
+    boolean enter(boolean bulk) {
         CompletableFuture<?> turn = new CompletableFuture<>();
         synchronized (this) {
-            waiting.add(turn);
+            (bulk ? waitingInBulk : waiting).add(turn);
             admit();
         }
         boolean waits = !turn.isDone();
@@ -63,7 +68,7 @@ final class MissGate {
         }
         if (recentNanos / SLOW_FACTOR > unloadedNanos) {
             limit = Math.max(LEAST, limit * SHRINK);
-        } else if (!waiting.isEmpty()) {
+        } else if (queued() > 0) {
             limit = Math.min(most, limit + 1);
         }
     }
@@ -73,18 +78,19 @@ final class MissGate {
     }
 
     synchronized int queued() {
-        return waiting.size();
+        return waiting.size() + waitingInBulk.size();
     }
 
     private synchronized void giveUp(CompletableFuture<?> turn) {
-        if (!waiting.remove(turn)) {
+        if (!waiting.remove(turn) && !waitingInBulk.remove(turn)) {
             leave();
         }
     }
 
     private void admit() {
-        for (; running < limit() && !waiting.isEmpty(); running++) {
-            waiting.remove().complete(null);
+        for (; running < limit() && queued() > 0; running++) {
+            boolean bulk = waiting.isEmpty() || (!waitingInBulk.isEmpty() && ++admitted % SHARE_OF_BULK == 0);
+            (bulk ? waitingInBulk : waiting).remove().complete(null);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
+import io.tidemark.store.BulkReads;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -81,17 +82,17 @@ public final class SharedCacheStore extends ForwardingStore {
 
     @Override
     public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
-        List<byte @Nullable []> cached = cached(excerpt);
+        List<byte @Nullable []> cached = cached(excerpt, scheduler);
         boolean missed = cached.stream().anyMatch(Objects::isNull);
         missRate += ((missed ? 1 : 0) - missRate) * MISS_SMOOTHING;
         // A large read takes long on any store, so the gate would misjudge it.
         if (!missed || !small(excerpt)) {
             return withRest(excerpt, cached, scheduler);
         }
-        boolean waited = gate.enter();
+        boolean waited = gate.enter(BulkReads.onThisThread());
         try {
             // The keeper may have fetched the blocks meanwhile.
-            return withRest(excerpt, waited ? cached(excerpt) : cached, scheduler);
+            return withRest(excerpt, waited ? cached(excerpt, scheduler) : cached, scheduler);
         } finally {
             gate.leave();
         }
@@ -131,7 +132,7 @@ public final class SharedCacheStore extends ForwardingStore {
                 .toList();
     }
 
-    private List<byte @Nullable []> cached(Excerpt excerpt) {
+    private List<byte @Nullable []> cached(Excerpt excerpt, Scheduler scheduler) {
         if (!small(excerpt)) {
             return noneOf(excerpt);
         }
@@ -140,8 +141,9 @@ public final class SharedCacheStore extends ForwardingStore {
             return disk.read(excerpt);
         }
         try {
-            return Smile.read(transport.call(keeper.get(), PATH, Smile.write(excerpt), PEER_TIMEOUT), Found.class)
-                    .parts();
+            byte[] question = Smile.write(excerpt);
+            byte[] reply = scheduler.blocking(() -> transport.call(keeper.get(), PATH, question, PEER_TIMEOUT));
+            return Smile.read(reply, Found.class).parts();
         } catch (TidemarkException silent) {
             peers.markSilent(keeper.get());
             return noneOf(excerpt);

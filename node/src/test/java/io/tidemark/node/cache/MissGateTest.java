@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.SystemScheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,12 +44,31 @@ class MissGateTest {
         assertThat(gate.limit()).isEqualTo(100);
     }
 
+    @Test
+    void threeSingleMissesPassEachOneOfALargeAnswer() {
+        CompletableFuture<Boolean> bulk = fillAndQueueOne();
+        List<CompletableFuture<Boolean>> single =
+                Stream.generate(() -> queue(false)).limit(4).toList();
+
+        for (CompletableFuture<Boolean> next : List.of(single.get(0), single.get(1), single.get(2), bulk)) {
+            gate.leave();
+            assertThat(scheduler.awaitDone(next, Duration.ofMinutes(1))).isTrue();
+        }
+
+        assertThat(single.get(3)).isNotDone();
+    }
+
     private CompletableFuture<Boolean> fillAndQueueOne() {
         for (int i = 0; i < gate.limit(); i++) {
-            assertThat(gate.enter()).isFalse();
+            assertThat(gate.enter(false)).isFalse();
         }
-        CompletableFuture<Boolean> queued = scheduler.fork(gate::enter);
-        while (gate.queued() == 0) {
+        return queue(true);
+    }
+
+    private CompletableFuture<Boolean> queue(boolean bulk) {
+        int before = gate.queued();
+        CompletableFuture<Boolean> queued = scheduler.fork(() -> gate.enter(bulk));
+        while (gate.queued() == before) {
             scheduler.sleep(Duration.ofMillis(1));
         }
         return queued;
