@@ -67,6 +67,23 @@ class WrappersTest extends StoreContract {
     }
 
     @Test
+    void aSlotOfALogIsAskedForAgainWhileItsHedgeHangsToo() {
+        AtomicInteger attempts = new AtomicInteger();
+        ObjectStore hangsTwice = new ForwardingStore(new MemoryStore()) {
+            @Override
+            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                if (kind == RequestKind.GET && attempts.incrementAndGet() <= 2) {
+                    scheduler.sleep(Duration.ofMinutes(1));
+                    throw new AssertionError("no hedge answered");
+                }
+                return request.get();
+            }
+        };
+        hangsTwice.put("log/t/slots/1", bytes(9));
+        assertThat(new HedgedStore(hangsTwice, scheduler).get("log/t/slots/1")).isEqualTo(bytes(9));
+    }
+
+    @Test
     void aStoreThatIsSwampedGetsFewHedges() {
         AtomicInteger requests = new AtomicInteger();
         ObjectStore slow = new ForwardingStore(new MemoryStore()) {

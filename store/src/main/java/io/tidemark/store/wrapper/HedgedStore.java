@@ -8,11 +8,14 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +24,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HedgedStore extends ForwardingStore {
     private static final int SMALL_READ_BYTES = 512 * 1024;
-    private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(5).toNanos();
-    private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
-    // Nine steps down undo one step up, so the patience settles where a tenth of the calls outlast it.
-    private static final double STEP_DOWN = 0.99;
-    private static final double STEP_UP = Math.pow(STEP_DOWN, -9);
+    private static final Pattern LOG_SLOT = Pattern.compile("log/[^/]+/slots/.*");
 
     /** With more in flight the server or the store is overloaded, and further threads and requests would add to that. */
     private static final int MOST_IN_FLIGHT = 256;
 
     private final Scheduler scheduler;
     private final AtomicInteger inFlight = new AtomicInteger();
-    private final AtomicLong patienceNanos =
-            new AtomicLong(Duration.ofMillis(50).toNanos());
+    private final Patience usual = new Patience(Duration.ofMillis(5), 2);
+
+    /**
+     * Every read of the latest instant waits for the next slot of a log. MinIO puts a read that meets the slot's write
+     * to sleep for up to 50 ms, while a copy sent just after the write is answered at once.
+     */
+    private final Patience forSlots = new Patience(Duration.ofNanos(1_500_000), 5);
 
     public HedgedStore(ObjectStore inner, Scheduler scheduler) {
         super(inner);
@@ -41,14 +45,19 @@ public final class HedgedStore extends ForwardingStore {
     }
 
     @Override
+    protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        return scheduler.blocking(request);
+    }
+
+    @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         if (slice.length() > SMALL_READ_BYTES) {
-            inner.read(slice, etag, target, targetOffset);
+            super.read(slice, etag, target, targetOffset);
             return;
         }
         ReadChecks.requireValid(slice, target, targetOffset);
         // The loser outlives this call, so it must not write to the caller's array.
-        byte[] bytes = hedge(() -> {
+        byte[] bytes = hedge(usual, () -> {
             byte[] own = new byte[(int) slice.length()];
             inner.read(slice, etag, own, 0);
             return own;
@@ -56,15 +65,14 @@ public final class HedgedStore extends ForwardingStore {
         System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
     }
 
-    /** Nearly all of these ask for the next slot of a log, which every read of the latest instant waits for. */
     @Override
     public byte[] get(String location) {
-        return hedge(() -> inner.get(location));
+        return hedge(LOG_SLOT.matcher(location).matches() ? forSlots : usual, () -> inner.get(location));
     }
 
     @Override
     public Optional<ObjectInfo> stat(String location) {
-        return hedge(() -> inner.stat(location));
+        return hedge(usual, () -> inner.stat(location));
     }
 
     private <T> CompletableFuture<T> send(Supplier<T> request) {
@@ -78,26 +86,28 @@ public final class HedgedStore extends ForwardingStore {
         });
     }
 
-    private <T> T hedge(Supplier<T> request) {
+    private <T> T hedge(Patience patience, Supplier<T> request) {
         if (inFlight.get() >= MOST_IN_FLIGHT) {
-            return request.get();
+            return scheduler.blocking(request);
         }
-        CompletableFuture<T> first = send(request);
-        boolean inTime = scheduler.awaitDone(first, Duration.ofNanos(patienceNanos.get()));
-        double step = inTime ? STEP_DOWN : STEP_UP;
-        patienceNanos.updateAndGet(
-                nanos -> Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, (long) (nanos * step))));
-        if (inTime || inFlight.get() >= MOST_IN_FLIGHT) {
-            return scheduler.await(first);
+        List<CompletableFuture<T>> copies = new ArrayList<>(List.of(send(request)));
+        patience.learn(scheduler.awaitDone(copies.get(0), patience.get()));
+        CompletableFuture<T> earliest = copies.get(0);
+        while (!earliest.isDone() && copies.size() < patience.mostCopies() && inFlight.get() < MOST_IN_FLIGHT) {
+            copies.add(send(request));
+            earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
+            scheduler.awaitDone(earliest, patience.get());
         }
-        CompletableFuture<T> second = send(request);
         try {
-            return scheduler.await(first.applyToEither(second, answer -> answer));
+            return scheduler.await(earliest);
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
-            return scheduler.await(first.isCompletedExceptionally() ? second : first);
+            return scheduler.await(copies.stream()
+                    .filter(copy -> !copy.isCompletedExceptionally())
+                    .findFirst()
+                    .orElseThrow(() -> e));
         }
     }
 }
