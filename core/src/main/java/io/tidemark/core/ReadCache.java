@@ -46,8 +46,7 @@ public final class ReadCache {
         }
         try {
             T value = load.get();
-            long bytes = sizeInBytes.applyAsLong(value) + ENTRY_OVERHEAD_BYTES;
-            values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, bytes)));
+            put(key, value, sizeInBytes.applyAsLong(value));
             mine.complete(value);
             return value;
         } catch (RuntimeException | Error e) {
@@ -56,6 +55,11 @@ public final class ReadCache {
         } finally {
             loading.remove(key);
         }
+    }
+
+    /** A value that replaces another keeps the standing that the other's hits have earned. */
+    public void put(Object key, Object value, long sizeInBytes) {
+        values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, sizeInBytes + ENTRY_OVERHEAD_BYTES)));
     }
 
     /** For callers that gather their misses into one read. */

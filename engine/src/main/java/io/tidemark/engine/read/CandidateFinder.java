@@ -1,6 +1,7 @@
 package io.tidemark.engine.read;
 
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.tail.TailEntry;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
@@ -103,7 +104,11 @@ final class CandidateFinder {
     }
 
     private long search(StoredRun stored, AddressWindow window) {
-        long reads = view.readers().runs().find(index.spec().layout(), stored.run(), remaining.ranges(), window);
+        Layout layout = index.spec().layout();
+        List<KeyRange> ranges = layout == Layout.HASH
+                ? new RunFilters(view.readers(), view.state().id(), index.id()).passing(stored, remaining.ranges())
+                : remaining.ranges();
+        long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
         trace.readIndex(
                 reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
         return reads;

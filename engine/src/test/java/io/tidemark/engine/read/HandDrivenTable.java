@@ -69,13 +69,7 @@ import java.util.stream.Collectors;
 final class HandDrivenTable implements TableSource, AutoCloseable {
     final SystemScheduler scheduler = new SystemScheduler();
     final MemoryStore store = new MemoryStore();
-    final NodeContext context = new NodeContext(
-            scheduler,
-            store,
-            new ReadCache(scheduler, 0),
-            (url, message, timeout) -> message,
-            new io.micrometer.core.instrument.simple.SimpleMeterRegistry(),
-            Settings.DEFAULT);
+    final NodeContext context = contextWithCache(0);
     final Schema schema = Schemas.create(
             List.of(
                     new ColumnDefinition("id", "string", true),
@@ -99,6 +93,16 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new TableCreated(new TableHeader("t", "t", schema, Retention.DEFAULT, false)));
         createIndex("by_id", "id");
         createIndex("by_postcode", "postcode");
+    }
+
+    NodeContext contextWithCache(long bytes) {
+        return new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, bytes),
+                (url, message, timeout) -> message,
+                new io.micrometer.core.instrument.simple.SimpleMeterRegistry(),
+                Settings.DEFAULT);
     }
 
     @Override

@@ -206,6 +206,28 @@ class TableReaderTest {
     }
 
     @Test
+    void aRunThatIsOftenAskedIsReadOnlyForTheKeysThatItHas() {
+        table.upsert(row("a", "A"), row("b", "A"), row("c", "A"), row("d", "A"));
+        table.upsert(row("e", "A"), row("f", "A"), row("g", "A"), row("h", "A"));
+        table.settle();
+        List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        TableReader caching = new TableReader(table.contextWithCache(1 << 20), table, Scratch.IN_HEAP);
+
+        long reads = Long.MAX_VALUE;
+        // Filters are made in the background.
+        for (int round = 0; round < 10_000 && reads > keys.size(); round++) {
+            reads = 0;
+            for (String key : keys) {
+                Count count = caching.count("by_id", columns -> Condition.equalTo(key), LATEST);
+                assertThat(count.count()).isEqualTo(1);
+                reads += count.stats().indexReads();
+            }
+        }
+
+        assertThat(reads).isEqualTo(keys.size());
+    }
+
+    @Test
     void aHeadStartOnAStaleStateLeavesTheAnswerFresh() {
         TableState empty = table.fresh();
         table.upsert(row("changed", "A"), row("same", "A"));

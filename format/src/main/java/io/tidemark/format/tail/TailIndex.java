@@ -1,5 +1,6 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.format.key.HashFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
 import java.io.IOException;

@@ -1,7 +1,7 @@
-package io.tidemark.format.tail;
+package io.tidemark.format.key;
 
 /** A Bloom filter that sets four bits of one word, so that a probe costs one cache miss. About 0.5% of misses pass. */
-final class HashFilter {
+public final class HashFilter {
     private static final int KEYS_PER_WORD = 4;
     private static final int BITS_PER_CHOICE = 6;
     private static final int WORD_CHOICE_BITS = 31;
@@ -10,21 +10,25 @@ final class HashFilter {
     private final long[] words;
     private final int hashBits;
 
-    HashFilter(long keys, int hashBits) {
-        this.words = new long[Math.toIntExact(keys / KEYS_PER_WORD + 1)];
+    public HashFilter(long keys, int hashBits) {
+        this.words = new long[Math.toIntExact(bytesFor(keys) / Long.BYTES)];
         this.hashBits = hashBits;
     }
 
-    void add(long hash) {
+    public static long bytesFor(long keys) {
+        return (keys / KEYS_PER_WORD + 1) * Long.BYTES;
+    }
+
+    public void add(long hash) {
         words[wordOf(hash)] |= maskOf(hash);
     }
 
-    boolean mayContain(long hash) {
+    public boolean mayContain(long hash) {
         long mask = maskOf(hash);
         return (words[wordOf(hash)] & mask) == mask;
     }
 
-    long memoryBytes() {
+    public long memoryBytes() {
         return (long) words.length * Long.BYTES;
     }
 
