@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Kills and restarts the nodes of a local cluster, by name. */
 public final class Faults {
@@ -53,6 +54,11 @@ public final class Faults {
 
     /** The bytes of a server's live objects. The heap in use after a collection would count the garbage made since. */
     long liveHeapBytes(String name) {
+        // A concurrent collector also counts what was allocated while it ran, such as a checkpoint being written.
+        return LongStream.generate(() -> countLiveBytes(name)).limit(3).sorted().toArray()[1];
+    }
+
+    private long countLiveBytes(String name) {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         String histogram = run(jcmd, Long.toString(cluster.node(name).pid()), "GC.class_histogram")
                 .strip();
