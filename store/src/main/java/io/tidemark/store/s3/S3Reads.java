@@ -9,16 +9,14 @@ import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -28,45 +26,19 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
-    private static final String NO_SUCH_KEY = "<Code>NoSuchKey</Code>";
-    private static final int MAX_ERROR_BYTES = 4096;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    /** What is checked of a reply, whoever asked. */
-    private record Head(
-            @Nullable Long length,
-            @Nullable String range,
-            @Nullable String etag) {
-        static Head of(SdkHttpResponse reply) {
-            return new Head(
-                    reply.firstMatchingHeader("Content-Length")
-                            .map(Long::valueOf)
-                            .orElse(null),
-                    reply.firstMatchingHeader("Content-Range").orElse(null),
-                    reply.firstMatchingHeader("ETag").orElse(null));
-        }
-
-        ObjectInfo whole(String location) {
-            if (length == null || etag == null) {
-                throw RetryableException.create("the reply has no length, or no ETag");
-            }
-            return info(location, length, etag);
-        }
-    }
-
     private final S3Client client;
-    private final DirectRequests direct;
 
-    S3Reads(S3Client client, DirectRequests direct) {
+    S3Reads(S3Client client) {
         this.client = client;
-        this.direct = direct;
     }
 
     byte[] get(S3Address object, String location) {
         return fetch(object, location, null, (reply, body) -> {
-            Long length = reply.length();
+            Long length = reply.contentLength();
             if (length == null
                     || (length == 0
                             && stat(object, location)
@@ -88,37 +60,30 @@ final class S3Reads {
             return;
         }
         ObjectInfo found = fetch(object, location, slice, (reply, body) -> {
-            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.range()));
-            if (!range.matches() || reply.etag() == null) {
+            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
+            if (!range.matches() || reply.eTag() == null) {
                 throw RetryableException.create("the reply has no range, or no ETag");
             }
             long size = Long.parseLong(range.group(3));
             long end = Math.min(size, slice.offset() + slice.length());
             if (Long.parseLong(range.group(1)) != slice.offset() || Long.parseLong(range.group(2)) != end - 1) {
-                throw RetryableException.create("the reply holds another range: " + reply.range());
+                throw RetryableException.create("the reply holds another range: " + reply.contentRange());
             }
             fill(body, target, targetOffset, (int) (end - slice.offset()));
-            return info(location, size, reply.etag());
+            return info(location, size, reply.eTag());
         });
         ReadChecks.requireMatch(slice, etag, found);
     }
 
     Optional<ObjectInfo> stat(S3Address object, String location) {
-        return direct.<Optional<ObjectInfo>>attempt(SdkHttpMethod.HEAD, object, null, (reply, body) -> {
-                    if (reply.isSuccessful()) {
-                        return Optional.of(Optional.of(Head.of(reply).whole(location)));
-                    }
-                    return reply.statusCode() == NOT_FOUND ? Optional.of(Optional.empty()) : Optional.empty();
-                })
-                .orElseGet(() -> statThroughSdk(object, location));
-    }
-
-    private Optional<ObjectInfo> statThroughSdk(S3Address object, String location) {
         return S3Errors.call("read", object, () -> {
             try {
                 HeadObjectResponse reply =
                         client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
-                return Optional.of(new Head(reply.contentLength(), null, reply.eTag()).whole(location));
+                if (reply.contentLength() == null || reply.eTag() == null) {
+                    throw RetryableException.create("the reply has no length, or no ETag");
+                }
+                return Optional.of(info(location, reply.contentLength(), reply.eTag()));
             } catch (S3Exception e) {
                 if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
                     return Optional.empty();
@@ -140,41 +105,29 @@ final class S3Reads {
     }
 
     private <T> T fetch(
-            S3Address object, String location, @Nullable Slice slice, BiFunction<Head, InputStream, T> consumer) {
+            S3Address object,
+            String location,
+            @Nullable Slice slice,
+            ResponseTransformer<GetObjectResponse, T> consumer) {
         String range = slice == null ? null : "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
-        Optional<T> answer = direct.attempt(SdkHttpMethod.GET, object, range, (reply, body) -> {
-            if (reply.statusCode() == NOT_FOUND
-                    && new String(body.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8).contains(NO_SUCH_KEY)) {
-                throw new MissingObjectException(location);
+        return S3Errors.call("read", object, () -> {
+            try {
+                return client.getObject(
+                        get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);
+            } catch (S3Exception e) {
+                if (S3Errors.hasCode(e, "NoSuchKey")) {
+                    throw new MissingObjectException(location);
+                }
+                if (S3Errors.hasCode(e, "InvalidObjectState")) {
+                    throw new DamagedObjectException(
+                            location, "it is archived. Restore it, and keep it out of archive storage classes", e);
+                }
+                if (slice != null && e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    throw ReadChecks.tooShort(slice);
+                }
+                throw e;
             }
-            return reply.isSuccessful() ? Optional.of(consumer.apply(Head.of(reply), body)) : Optional.empty();
         });
-        return answer.isPresent()
-                ? answer.get()
-                : S3Errors.call("read", object, () -> {
-                    try {
-                        return client.getObject(
-                                get -> get.bucket(object.bucket())
-                                        .key(object.key())
-                                        .range(range),
-                                (reply, body) -> consumer.apply(
-                                        new Head(reply.contentLength(), reply.contentRange(), reply.eTag()), body));
-                    } catch (S3Exception e) {
-                        if (S3Errors.hasCode(e, "NoSuchKey")) {
-                            throw new MissingObjectException(location);
-                        }
-                        if (S3Errors.hasCode(e, "InvalidObjectState")) {
-                            throw new DamagedObjectException(
-                                    location,
-                                    "it is archived. Restore it, and keep it out of archive storage classes",
-                                    e);
-                        }
-                        if (slice != null && e.statusCode() == RANGE_NOT_SATISFIABLE) {
-                            throw ReadChecks.tooShort(slice);
-                        }
-                        throw e;
-                    }
-                });
     }
 
     private static void fill(InputStream body, byte[] target, int offset, int length) {

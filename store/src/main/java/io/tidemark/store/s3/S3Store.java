@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -27,17 +26,13 @@ public final class S3Store implements ObjectStore {
     static final int PRECONDITION_FAILED = 412;
 
     private final S3Address root;
-    private final SdkHttpClient http = S3Clients.connections();
     private final S3Client client;
     private final S3Reads reads;
 
     public S3Store(S3Address root) {
         this.root = root.asFolder();
-        this.client = S3Clients.create(root.endpoint(), http);
-        this.reads = new S3Reads(
-                client,
-                new DirectRequests(
-                        http, client.serviceClientConfiguration(), S3Clients.endpointOrDefault(root.endpoint())));
+        this.client = S3Clients.create(root.endpoint());
+        this.reads = new S3Reads(client);
     }
 
     @Override
@@ -151,7 +146,6 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
-        http.close();
     }
 
     private S3Address own(String key) {
