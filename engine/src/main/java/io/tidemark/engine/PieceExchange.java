@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -8,14 +9,19 @@ import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a backfill's pieces from the memory of the workers that made them. The store has every piece too, and a merge
- * checks what it reads, so a keeper that is lost, frozen or forgetful costs only a little time.
+ * checks what it reads, so a keeper that is lost, frozen, forgetful or wrong costs only a little time.
  */
 public final class PieceExchange {
     public static final String BYTES_FROM_PEERS = "tidemark.backfill.peer.bytes";
+
+    private static final Logger LOG = LoggerFactory.getLogger(PieceExchange.class);
 
     /** A busy worker that has never served a piece takes over a second for the first. */
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
@@ -23,11 +29,14 @@ public final class PieceExchange {
     private static final long PATIENCE_NANOS_PER_BYTE = 100;
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
 
+    /** With this many a firewall is likely, and finding each of hundreds silent would take longer than the merge. */
+    private static final int MOST_SHUNNED = 8;
+
     /** In the cache, marks a piece that its keeper has let go. */
     private record Forgotten(String location) {}
 
     private final @Nullable String url;
-    private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
 
     /** @param url where this node serves its own pieces, if it does */
     public PieceExchange(@Nullable String url) {
@@ -43,8 +52,27 @@ public final class PieceExchange {
         return node.runWriter().kept(Smile.read(request, Slice.class));
     }
 
-    /** @param keepers the URL of a worker for each piece, by its location, where one is known */
-    public ObjectStore storeFor(NodeContext node, Map<String, String> keepers) {
+    /**
+     * Runs a merge on the pieces in memory, and again on the store alone if a keeper's bytes fail its checks.
+     *
+     * @param keepers the URL of a worker for each piece, by its location, where one is known
+     */
+    public <R> R merge(NodeContext node, Map<String, String> keepers, Function<ObjectStore, R> merge) {
+        try {
+            return merge.apply(storeFor(node, keepers));
+        } catch (DamagedObjectException damage) {
+            String keeper = keepers.get(damage.location());
+            if (keeper == null) {
+                throw damage;
+            }
+            shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
+            R merged = merge.apply(node.store());
+            LOG.warn("Worker {} gave other bytes than the store has. {}", keeper, damage.getMessage());
+            return merged;
+        }
+    }
+
+    private ObjectStore storeFor(NodeContext node, Map<String, String> keepers) {
         return new ForwardingStore(node.runWriter().storeWithKeptPieces()) {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
@@ -58,9 +86,11 @@ public final class PieceExchange {
 
     private boolean fetch(NodeContext node, String keeper, Slice slice, byte[] target, int targetOffset) {
         long now = node.scheduler().nanoTime();
-        silentSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
+        shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
         Forgotten forgotten = new Forgotten(slice.location());
-        if (silentSinceNanos.containsKey(keeper) || node.cache().ifPresent(forgotten) != null) {
+        if (shunnedSinceNanos.containsKey(keeper)
+                || shunnedSinceNanos.size() >= MOST_SHUNNED
+                || node.cache().ifPresent(forgotten) != null) {
             return false;
         }
         byte[] bytes;
@@ -68,10 +98,9 @@ public final class PieceExchange {
             Duration patience = LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * slice.length());
             bytes = node.transport().askWorker(keeper, Smile.write(slice), patience);
         } catch (TidemarkException silent) {
-            silentSinceNanos.put(keeper, node.scheduler().nanoTime());
+            shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
             return false;
         }
-        silentSinceNanos.remove(keeper);
         if (bytes.length != slice.length()) {
             node.cache().get(forgotten, () -> true, _ -> slice.location().length());
             return false;

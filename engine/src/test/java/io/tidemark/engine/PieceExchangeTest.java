@@ -29,11 +29,14 @@ import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PieceExchangeTest {
     private static final IndexSpec INDEX =
@@ -77,14 +80,41 @@ class PieceExchangeTest {
         assertThat(calls).hasValue(1);
     }
 
-    @Test
-    void wrongBytesAreNeverMerged() {
-        assertThatThrownBy(() -> mergeAsking(request -> {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aKeeperThatGivesWrongBytesIsLeftForTheStore(int firstWrongReply) {
+        assertThat(mergeAsking(request -> {
                     byte[] bytes = PieceExchange.answer(keeper, request);
-                    bytes[bytes.length / 2] ^= calls.get() > 1 ? (byte) 1 : 0;
+                    bytes[bytes.length / 2] ^= calls.get() >= firstWrongReply ? (byte) 1 : 0;
                     return bytes;
                 }))
-                .isInstanceOf(DamagedObjectException.class);
+                .isEqualTo(mergeOn(keeper));
+        assertThat(calls).hasValue(firstWrongReply);
+    }
+
+    @Test
+    void aPieceThatIsWrongInTheStoreTooIsReported() {
+        Slice slice = piece.list().getFirst().slice();
+        byte[] damaged = store.read(slice);
+        damaged[damaged.length / 2] ^= 1;
+        store.put(slice.location(), damaged);
+        assertThatThrownBy(() -> mergeAsking(request -> store.read(Smile.read(request, Slice.class))))
+                .isInstanceOf(DamagedObjectException.class)
+                .hasMessageContaining(slice.location());
+    }
+
+    @Test
+    void aWorkerThatReachesNoKeeperStopsTryingFurtherOnes() {
+        NodeContext cutOff = worker("merger", mergersStore, _ -> {
+            throw ErrorCode.UNAVAILABLE.error("No reply in time");
+        });
+        Slice slice = piece.list().getFirst().slice().slice(0, 100);
+        for (int i = 0; i < 500; i++) {
+            byte[] read =
+                    cutOff.pieces().merge(cutOff, Map.of(slice.location(), "keeper-" + i), from -> from.read(slice));
+            assertThat(read).isEqualTo(store.read(slice));
+        }
+        assertThat(calls).hasValue(8);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.RunMerger;
+import io.tidemark.store.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,11 @@ public record MergeRange(Layout layout, RangeMerge range, List<String> keepers, 
                         .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
             }
         }
-        RunMerger merger = new RunMerger(node.pieces().storeFor(node, byLocation), node.scheduler(), node.cache());
+        return node.pieces().merge(node, byLocation, store -> merge(node, store));
+    }
+
+    private Shards merge(NodeContext node, ObjectStore store) {
+        RunMerger merger = new RunMerger(store, node.scheduler(), node.cache());
         return new Shards(merger.merge(layout, range, output.names(node, "run")));
     }
 
