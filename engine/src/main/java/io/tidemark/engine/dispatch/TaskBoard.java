@@ -24,6 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Leases a server's tasks to the workers that poll it. All of this is soft state: the first completion wins, a silent
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskBoard {
     public static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
+    private static final Logger LOG = LoggerFactory.getLogger(TaskBoard.class);
     private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
     private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
@@ -130,6 +133,7 @@ public final class TaskBoard {
 
     public void report(Message.Report report) {
         Ticket ticket;
+        long nanos;
         synchronized (this) {
             Seat seat = seats.get(report.worker());
             Seat.Lease lease = seat == null ? null : seat.leases.get(report.task());
@@ -146,10 +150,17 @@ public final class TaskBoard {
                 dispatch(Share.ANY);
                 return;
             }
-            ticket.group.finished(scheduler.nanoTime() - lease.startNanos());
+            nanos = scheduler.nanoTime() - lease.startNanos();
+            ticket.group.finished(nanos);
             release(seat, report.task());
             fill(seat, Share.FAIR);
         }
+        LOG.debug(
+                "{} took {} ms on {}{}",
+                ticket.task.getClass().getSimpleName(),
+                Duration.ofNanos(nanos).toMillis(),
+                report.worker(),
+                ticket.result.isDone() ? ", and was no longer needed" : "");
         ticket.result.complete(report.result());
     }
 
