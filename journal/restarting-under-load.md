@@ -41,5 +41,3 @@ The sequencer marks its own replies, and does not name itself by URL, because cl
 
 The bound is for each client. Two hundred separate jobs are bounded only by the servers' 512 places for commits. At the usual rate an outage of 8 s leaves
 about 50 writes waiting, not 2,000.
-
-A restarted server that takes its table back may spend up to 3 s warming up for lookups before it answers, and can be deposed meanwhile.

@@ -6,7 +6,7 @@ import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 
-/** What all the tables on one server share. Once its candidacy has ended, it takes over no table. */
+/** What all the tables on one server share. */
 record Host(
         NodeContext node,
         String url,
@@ -14,4 +14,4 @@ record Host(
         Scratch scratch,
         TaskBoard board,
         Lifetime lifetime,
-        Lifetime candidacy) {}
+        Candidacy candidacy) {}

@@ -54,14 +54,16 @@ public final class Server implements AutoCloseable {
                 scratch,
                 new TaskBoard(node.scheduler()),
                 new Lifetime(node.scheduler()),
-                new Lifetime(node.scheduler()));
+                new Candidacy());
         this.catalog = new Catalog(node.store());
         this.tables = new HostedTables(host, catalog);
         this.directory = new ServerDirectory(node.store());
     }
 
+    /** Until this call the server follows its tables, but sequences none. */
     public void start() {
         directory.add(host.url());
+        host.candidacy().begin();
         // The leaving of an earlier server at this address may land after this one has joined.
         host.lifetime().repeat("Staying in the directory", DISCOVERY_INTERVAL, () -> {
             if (!directory.urls().contains(host.url()) && host.lifetime().alive()) {

@@ -126,7 +126,7 @@ final class Succession {
         boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
         boolean handedOver = end.state().leader().url().isEmpty();
         boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
-        if (due && host.candidacy().alive() && !end.state().header().dropped()) {
+        if (due && host.candidacy().stands() && !end.state().header().dropped()) {
             takeOver(end);
             unansweredTakeovers += vacant || handedOver ? 0 : 1;
         }

@@ -32,6 +32,7 @@ class JobTest {
     void aTaskThatIsWithdrawnBecauseTheJobFailedGivesTheJobsFailure() {
         try (SystemScheduler scheduler = new SystemScheduler();
                 Server server = new Server(context(scheduler), "server", new ImportPolicy(List.of(), List.of()))) {
+            server.start();
             Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
             TableState table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
             MissingObjectException cause = new MissingObjectException("piece");

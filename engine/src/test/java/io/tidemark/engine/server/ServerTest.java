@@ -106,6 +106,25 @@ class ServerTest {
     }
 
     @Test
+    void aServerThatIsWarmingUpLeavesItsOldTableAlone() {
+        worker.close();
+        String url = first.table("t").leader().url();
+        reachable.values().forEach(Server::close);
+        reachable.clear();
+        Server restarted = new Server(context(), url, new ImportPolicy(List.of(), List.of()));
+        reachable.put(url, restarted);
+
+        restarted.openTables();
+        restarted.warmUp();
+        scheduler.sleep(Succession.PING_INTERVAL.multipliedBy(3));
+        assertThat(restarted.sequences("t")).isFalse();
+
+        restarted.start();
+        write(restarted, true);
+        assertThat(restarted.sequences("t")).isTrue();
+    }
+
+    @Test
     void buildsUnderStragglersAndSurvivesTheSequencer() {
         long before = second.table("t").instant();
         Map<Long, String> modelBefore = new HashMap<>(model);

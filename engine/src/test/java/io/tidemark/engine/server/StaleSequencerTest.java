@@ -52,8 +52,13 @@ class StaleSequencerTest {
     private final Server server =
             new Server(context(), URL, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
     private final Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
-    private final TableState table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+    private final TableState table = startWithTable();
     private final Timeline follower = new Timeline(new TableLog(store, table.id()), scheduler);
+
+    private TableState startWithTable() {
+        server.start();
+        return server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+    }
 
     @AfterEach
     void stop() {

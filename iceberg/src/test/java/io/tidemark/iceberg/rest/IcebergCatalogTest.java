@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,11 @@ class IcebergCatalogTest {
     private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
     private final Server server = new Server(context, "server", policy);
     private final IcebergCatalog catalog = new IcebergCatalog(context, server, policy);
+
+    @BeforeEach
+    void start() {
+        server.start();
+    }
 
     @AfterEach
     void stop() {
