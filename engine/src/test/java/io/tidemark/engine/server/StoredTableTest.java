@@ -27,6 +27,8 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -44,15 +46,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every release must open the table that format version 1 stored, give the same answers, and go on writing to it. */
+/** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
 class StoredTableTest {
-    private static final Path FOLDER = Path.of("src/test/resources/format-1");
+    private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
+    private static final String NEWEST = "format-2";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -66,7 +72,7 @@ class StoredTableTest {
             new ReadCache(scheduler, 1 << 24),
             (url, message, timeout) -> this.server.handle(message),
             new SimpleMeterRegistry(),
-            Settings.DEFAULT.with(Map.of("checkpoint_slots", "8")));
+            Settings.DEFAULT.with(Map.of("pack_parts", "2")));
     private final Server server = new Server(node, URL, new ImportPolicy(List.of(), List.of()));
     private final Worker worker = new Worker(node, "worker", 2);
 
@@ -85,9 +91,18 @@ class StoredTableTest {
         scheduler.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", NEWEST})
+    void opensFromItsCheckpoint(String format) throws IOException {
+        readAndWrite(load(format, location -> true));
+    }
+
     @Test
-    void opensFormatVersionOne() throws IOException {
-        Properties facts = load();
+    void opensFromItsLogAlone() throws IOException {
+        readAndWrite(load(NEWEST, location -> !location.contains("/checkpoints/")));
+    }
+
+    private void readAndWrite(Properties facts) {
         start();
         for (int step = 0; step < STEPS; step++) {
             assertAnswers(step, Long.parseLong(facts.getProperty("instant" + step)));
@@ -173,9 +188,12 @@ class StoredTableTest {
                 server.execute(TABLE, new Compact(true));
             }
         }
+        // This changes no row, and makes the pack before it a full one.
+        commit("again", upload(STEPS - 1));
+        await().until(() -> !server.table(TABLE).tail().packs().isEmpty());
         facts.setProperty("part", upload(STEPS));
-        await().until(() -> !store.list("log/" + server.table(TABLE).id() + "/checkpoints/", 1)
-                .isEmpty());
+        TableLog log = new TableLog(store, server.table(TABLE).id());
+        log.writeCheckpoint(new Timeline(log, scheduler).fresh());
         stop();
         return facts;
     }
@@ -203,22 +221,24 @@ class StoredTableTest {
     }
 
     private void save(Properties facts) throws IOException {
-        try (FolderStore folder = new FolderStore(FOLDER.toAbsolutePath())) {
+        try (FolderStore folder = new FolderStore(FOLDERS.resolve(NEWEST))) {
             folder.delete(folder.list("", Integer.MAX_VALUE).stream()
                     .map(ObjectInfo::location)
                     .toList());
             store.list("", Integer.MAX_VALUE)
                     .forEach(object -> folder.put(object.location(), store.get(object.location())));
         }
-        try (OutputStream file = Files.newOutputStream(FOLDER.resolve(FACTS))) {
+        try (OutputStream file = Files.newOutputStream(FOLDERS.resolve(NEWEST).resolve(FACTS))) {
             facts.store(file, "The instant of each step, and a part that was uploaded but not committed");
         }
     }
 
-    private Properties load() throws IOException {
-        try (FolderStore folder = new FolderStore(FOLDER.toAbsolutePath())) {
-            folder.list("", Integer.MAX_VALUE)
-                    .forEach(object -> store.put(object.location(), folder.get(object.location())));
+    private Properties load(String format, Predicate<String> wanted) throws IOException {
+        try (FolderStore folder = new FolderStore(FOLDERS.resolve(format))) {
+            folder.list("", Integer.MAX_VALUE).stream()
+                    .map(ObjectInfo::location)
+                    .filter(wanted)
+                    .forEach(location -> store.put(location, folder.get(location)));
         }
         Properties facts = new Properties();
         facts.load(new ByteArrayInputStream(store.get(FACTS)));
