@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -22,18 +23,27 @@ public final class JobCache {
         SoftReference<CompletableFuture<Object>> value = new SoftReference<>(null);
         int users;
         long usesBegun;
+        long spareBytes;
     }
 
     private final Scheduler scheduler;
+    private final long spareBytes;
     private final Map<Object, Entry> entries = new HashMap<>();
 
-    public JobCache(Scheduler scheduler) {
+    /** @param spareBytes what all the values together may keep beyond what they need */
+    public JobCache(Scheduler scheduler, long spareBytes) {
         this.scheduler = scheduler;
+        this.spareBytes = spareBytes;
     }
 
     /** Each kind of value needs a key type of its own. Concurrent calls share one load. */
-    @SuppressWarnings("unchecked")
     public <T, R> R with(Object key, Supplier<T> load, Function<T, R> work) {
+        return with(key, 0, granted -> load.get(), work);
+    }
+
+    /** For a value that is faster with spare memory. Its load is told how much of that it gets. */
+    @SuppressWarnings("unchecked")
+    public <T, R> R with(Object key, long wantedBytes, LongFunction<T> load, Function<T, R> work) {
         Entry entry;
         CompletableFuture<Object> value;
         boolean mine;
@@ -50,13 +60,27 @@ public final class JobCache {
         }
         try {
             if (mine) {
-                complete(value, load);
+                complete(value, () -> load.apply(grant(entry, wantedBytes)));
             }
             return work.apply((T) scheduler.await(value));
         } finally {
             Reference.reachabilityFence(value);
             release(key, entry);
         }
+    }
+
+    private synchronized long grant(Entry entry, long wantedBytes) {
+        entry.spareBytes = 0;
+        if (wantedBytes > freeBytes()) {
+            entries.values().removeIf(other -> other.users == 0 && other.spareBytes > 0);
+        }
+        entry.spareBytes = Math.min(wantedBytes, freeBytes());
+        return entry.spareBytes;
+    }
+
+    private long freeBytes() {
+        return spareBytes
+                - entries.values().stream().mapToLong(entry -> entry.spareBytes).sum();
     }
 
     private static void complete(CompletableFuture<Object> value, Supplier<?> load) {
@@ -79,7 +103,7 @@ public final class JobCache {
             scheduler.sleep(LINGER);
             synchronized (this) {
                 if (entry.usesBegun == usesBegun) {
-                    entries.remove(key);
+                    entries.remove(key, entry);
                 }
             }
         });

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** One memory budget for everything decoded from immutable objects. Concurrent misses share one load. */
 public final class ReadCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
+    /** With a worker's default cache, a quarter of its heap. */
+    private static final double JOB_BYTES_PER_CACHE_BYTE = 2;
 
     private record Weighed(Object value, int bytes) {}
 
@@ -24,7 +26,7 @@ public final class ReadCache {
 
     public ReadCache(Scheduler scheduler, long budgetBytes) {
         this.scheduler = scheduler;
-        this.forJobs = new JobCache(scheduler);
+        this.forJobs = new JobCache(scheduler, (long) (JOB_BYTES_PER_CACHE_BYTE * budgetBytes));
         this.values = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(budgetBytes)

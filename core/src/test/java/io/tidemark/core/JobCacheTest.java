@@ -11,13 +11,25 @@ class JobCacheTest {
     @AutoClose
     private final SystemScheduler scheduler = new SystemScheduler();
 
-    private final JobCache cache = new JobCache(scheduler);
+    private final JobCache cache = new JobCache(scheduler, 100);
 
     @Test
     void tasksThatOverlapShareOneLoad() {
         String seen = cache.with("job", () -> "first", outer -> cache.with("job", () -> "second", Function.identity()));
 
         assertThat(seen).isEqualTo("first");
+    }
+
+    @Test
+    void runningJobsShareTheSpareMemoryAndAnEndedOneGivesItUp() {
+        long beside = cache.with("first", 70, granted -> granted, first -> grantedTo("second", 70));
+
+        assertThat(beside).isEqualTo(30);
+        assertThat(grantedTo("third", 500)).isEqualTo(100);
+    }
+
+    private long grantedTo(String job, long wantedBytes) {
+        return cache.with(job, wantedBytes, granted -> granted, Function.identity());
     }
 
     @Test

@@ -11,9 +11,6 @@ import java.util.function.Function;
 
 /** A stretch of the tail, loaded for checking whole files. The tasks that a worker gets of one job share it. */
 public record BulkTail(TailIndex index, KeySource keys) {
-    /** With a worker's default cache, a quarter of its heap. */
-    private static final int KEY_BYTES_PER_CACHE_BYTE = 2;
-
     /** Commits are immutable and a stretch has consecutive ones, so these name them all. */
     private record Stretch(PartKeys first, PartKeys last) {}
 
@@ -28,12 +25,12 @@ public record BulkTail(TailIndex index, KeySource keys) {
                 .forJobs()
                 .with(
                         new Stretch(groups.getFirst().first(), last),
-                        () -> load(readers, groups),
+                        PackedKeys.bytesOf(groups),
+                        budgetBytes -> load(readers, groups, budgetBytes),
                         tail -> work.apply(new Liveness(readers, keyColumns, tail.index, tail.keys, last.instant())));
     }
 
-    private static BulkTail load(Readers readers, List<KeyGroup> groups) {
-        long budgetBytes = KEY_BYTES_PER_CACHE_BYTE * readers.cache().budgetBytes();
+    private static BulkTail load(Readers readers, List<KeyGroup> groups, long budgetBytes) {
         return new BulkTail(
                 readers.tailLoader().load(groups).withFilter(),
                 new PackedKeys(groups, budgetBytes, readers.keySets(), readers.scheduler()));

@@ -69,6 +69,15 @@ public final class PackedKeys implements KeySource {
         }
     }
 
+    /** The budget that keeps every chunk. */
+    public static long bytesOf(List<KeyGroup> groups) {
+        return groups.stream()
+                .filter(group -> group.pack() != null)
+                .flatMap(group -> group.parts().stream())
+                .mapToLong(KeyPack::keysLength)
+                .sum();
+    }
+
     @Override
     public Map<PartKeys, List<byte[]>> keys(Map<PartKeys, int[]> positions, Scheduler scheduler) {
         Map<PartKeys, int[]> unpacked = new LinkedHashMap<>();
