@@ -104,7 +104,7 @@ final class Cleanup {
         term.awaitCondition(
                 () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
-            TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+            TaskGroup tasks = new TaskGroup(Lane.UPKEEP, true);
             job.awaitAll(Groups.ofSize(doomed.locations(), OBJECTS_PER_TASK).stream()
                     .map(group -> job.run(new DeleteObjects(group), tasks))
                     .toList());

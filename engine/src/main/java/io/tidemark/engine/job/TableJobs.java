@@ -8,7 +8,6 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
@@ -32,8 +31,6 @@ public final class TableJobs {
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
     private boolean compactionMayBeOwed = true;
-    /** The fence ended every earlier pin, so the garbage of the term's first state can go with no wait. */
-    private @Nullable TableState unswept;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
@@ -46,12 +43,13 @@ public final class TableJobs {
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
         Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, headStart);
-        this.cleanRounds = new Rounds(term, headStart);
-        this.unswept = term.state();
+        this.cleanRounds = new Rounds(term, Duration.ZERO);
     }
 
     public void start() {
-        String table = " table " + term.state().name();
+        TableState first = term.state();
+        term.scheduler().start(() -> sweepInherited(first));
+        String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         lifetime.repeat("Packing the keys of" + table, TICK, packing::keepUp);
         lifetime.repeat("Settling and compacting" + table, TICK, this::settleAndCompactIfDue);
@@ -109,14 +107,21 @@ public final class TableJobs {
     }
 
     private void cleanIfDue() {
-        if (!cleanRounds.due(cleanInterval())) {
-            return;
-        }
-        if (unswept instanceof TableState first) {
-            unswept = null;
-            cleanup.sweep(cleanRounds.call(() -> cleanup.markAsOf(first)), Effort.BACKGROUND);
-        } else {
+        if (cleanRounds.due(cleanInterval())) {
             clean(retention(), Long.MAX_VALUE, Effort.BACKGROUND);
+        }
+    }
+
+    /**
+     * The fence ended every earlier pin, so this garbage can go with no wait. A round may outlast the term, as it waits
+     * for merges and for the pins of long jobs.
+     */
+    private void sweepInherited(TableState first) {
+        Lifetime lifetime = term.lifetime();
+        Duration pause = cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR);
+        Runnable sweep = () -> cleanup.sweep(cleanup.markAsOf(first), Effort.BACKGROUND);
+        while (lifetime.pause(pause) && !lifetime.attempt("Cleaning table " + first.name(), sweep)) {
+            pause = cleanInterval();
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Commit;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.ReadPin;
@@ -155,6 +156,24 @@ class UpkeepTest {
         }
 
         assertThat(server.table("t").pins()).containsKey(pin);
+    }
+
+    @Test
+    void aSuccessorDeletesWhatItInheritsWhileARequestedRoundWaitsForAPin() {
+        settings = settings.with(Map.of("clean_millis", "30000"));
+        Server first = startWithCommits(1, Retention.DEFAULT);
+        TableState state = first.table("t");
+        reachable.remove("first").close();
+        String orphan = state.paths().workPrefix(state.instant()) + "orphan.run";
+        store.put(orphan, new byte[1]);
+
+        Server second = startServer("second");
+        long pin = second.execute("t", new ReadPin.Take());
+        scheduler.start(() -> second.execute("t", new Clean(null, false)));
+        startWorkers(1);
+
+        await().atMost(PATIENCE).until(() -> store.stat(orphan).isEmpty());
+        assertThat(second.table("t").pins()).containsKey(pin);
     }
 
     private Server startWithCommits(int commits, Retention retention) {
