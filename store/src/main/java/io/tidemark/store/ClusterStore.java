@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Envelope;
+import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ public final class ClusterStore implements ObjectStore {
     private final ObjectStore main;
     private final ObjectStore log;
     private final ImportSources imports;
+    private final Set<String> ingestHosts;
 
     ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores) {
         this.config = config;
@@ -39,6 +42,9 @@ public final class ClusterStore implements ObjectStore {
         main = stores.apply(config.main());
         log = stores.apply(Objects.requireNonNullElse(config.log(), config.main()));
         imports = new ImportSources(config, stores);
+        ingestHosts = Stream.concat(Stream.of(log), uploads.stream())
+                .flatMap(store -> remoteHostOf(store).stream())
+                .collect(Collectors.toSet());
     }
 
     /** The whole layout, also when the store was opened by its main address alone. */
@@ -109,6 +115,13 @@ public final class ClusterStore implements ObjectStore {
                 .forEach(ObjectStore::delete);
     }
 
+    @Override
+    public boolean isApartFromIngest(String location) {
+        return remoteHostOf(holder(location))
+                .filter(host -> !ingestHosts.contains(host))
+                .isPresent();
+    }
+
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
     @Override
     public String uriOf(String location) {
@@ -134,6 +147,10 @@ public final class ClusterStore implements ObjectStore {
             return imports.storeOf(location);
         }
         return LOG_FOLDERS.stream().anyMatch(location::startsWith) ? log : main;
+    }
+
+    private static Optional<String> remoteHostOf(ObjectStore store) {
+        return store instanceof S3Store s3 ? s3.remoteHost() : Optional.empty();
     }
 
     /** Part of the stored format. The multiplication breaks up the patterns that a CRC gives to similar names. */

@@ -54,6 +54,11 @@ public interface ObjectStore extends AutoCloseable {
         return 1 << 20;
     }
 
+    /** Whether the location is on a machine that holds neither the log nor uploads, so that no commit queues behind it. */
+    default boolean isApartFromIngest(String location) {
+        return false;
+    }
+
     /** For unique names only. */
     void put(String location, byte[] bytes);
 

@@ -31,6 +31,31 @@ class ClusterStoreTest extends StoreContract {
     }
 
     @Test
+    void onlyOtherMachinesThanThoseOfTheLogAndTheUploadsAreApartFromIngest() {
+        URI data = URI.create("s3://data/t?endpoint=http://a.invalid:9000");
+        URI besideData = URI.create("s3://other/t?endpoint=http://a.invalid:9001");
+        URI log = URI.create("s3://log/t?endpoint=http://b.invalid:9000");
+        URI uploads = URI.create("s3://uploads/t?endpoint=http://c.invalid:9000");
+        URI local = URI.create("s3://local/t?endpoint=http://127.0.0.1:9000");
+
+        assertThat(apart(data, log, List.of(uploads))).containsExactly("tables/t/work/x", "s3://data/file");
+        assertThat(apart(data, log, List.of())).isEmpty();
+        assertThat(apart(data, null, List.of(uploads))).isEmpty();
+        assertThat(apart(data, log, List.of(besideData))).isEmpty();
+        assertThat(apart(local, log, List.of(uploads))).isEmpty();
+    }
+
+    /** Sends no request. */
+    private static List<String> apart(URI main, URI log, List<URI> uploads) {
+        try (ClusterStore store = new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain)) {
+            return List.of("tables/t/work/x", "tables/t/uploads/x", "log/t/1", "s3://data/file", "file:///file")
+                    .stream()
+                    .filter(store::isApartFromIngest)
+                    .toList();
+        }
+    }
+
+    @Test
     void uploadStoresHoldTheUploadsAndNothingElse() {
         StoreConfig wanted = new StoreConfig(at("m"), null, List.of(at("d")), List.of(at("u1"), at("u2")));
         Stores.open(wanted).close();

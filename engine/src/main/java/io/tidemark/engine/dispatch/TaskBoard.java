@@ -109,6 +109,9 @@ public final class TaskBoard {
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
             poll.held().forEach((lane, share) -> governor.held(lane, share, scheduler.nanoTime()));
+            if (poll.usedApart()) {
+                governor.usedApart(scheduler.nanoTime());
+            }
             // A lease that the worker doesn't list was in a reply that got lost.
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))

@@ -28,11 +28,13 @@ public final class Governor {
     private final Map<String, UsualLatency> usualByTable = new LinkedHashMap<>(16, 0.75f, true);
     private final LaneRate upkeep;
     private final LaneRate build;
+    private final ApartRate apart;
     private final IngestRate ingest;
 
     public Governor(long nowNanos) {
         upkeep = new LaneRate(false, nowNanos);
         build = new LaneRate(true, nowNanos);
+        apart = new ApartRate(nowNanos);
         ingest = new IngestRate(nowNanos);
     }
 
@@ -55,6 +57,11 @@ public final class Governor {
         if (lane != Lane.QUICK) {
             rateOf(lane).held(share, nowNanos);
         }
+    }
+
+    /** A worker's word that its tasks have just used stores apart from ingest. */
+    public void usedApart(long nowNanos) {
+        apart.used(nowNanos);
     }
 
     /** Whether the pace, and not a slow worker, explains a long task. */
@@ -88,7 +95,8 @@ public final class Governor {
                 ? new Pace(
                         LEAST_QUICK_RATE + QUICK_RATE_PER_WRITE * ingest.writesPerSecond(),
                         upkeep.ratePerTask(),
-                        build.ratePerTask())
+                        build.ratePerTask(),
+                        apart.ratePerTask())
                 : Pace.UNLIMITED;
     }
 
@@ -97,12 +105,14 @@ public final class Governor {
         long nanos = write.time().toNanos();
         long startNanos = nowNanos - nanos;
         List<LaneRate> lanes = List.of(upkeep, build);
-        boolean undisturbed = lanes.stream()
-                .allMatch(lane -> !lane.busySince(startNanos) || (wasPaced && lane.restedAtFloor(startNanos)));
+        boolean undisturbed = apart.resting(startNanos)
+                && lanes.stream()
+                        .allMatch(lane -> !lane.busySince(startNanos) || (wasPaced && lane.restedAtFloor(startNanos)));
         if (usual.known() && wasPaced) {
             double weight = WRITES_PER_SECOND_OF_FULL_WEIGHT / ingest.writesPerSecond();
             UsualLatency.Verdict verdict = usual.judge(nanos);
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
+            apart.adjust(verdict, startNanos, nowNanos);
         }
         if (usual.addAndTellIfTooKind(nanos, undisturbed)) {
             lanes.forEach(LaneRate::startOver);

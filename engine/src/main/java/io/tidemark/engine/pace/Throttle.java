@@ -20,9 +20,14 @@ public final class Throttle {
 
     /** In {@link Load} a second. */
     public void setRate(double rate) {
+        setSpacing(rate);
+        window.setRate(rate);
+    }
+
+    /** For stores whose queues delay no write: any number of requests may be in flight. */
+    public void setSpacing(double rate) {
         limited = Double.isFinite(rate);
         spacing.setRate(rate);
-        window.setRate(rate);
     }
 
     /** The share of the last moments for which the rate was the limit. */

@@ -34,6 +34,7 @@ public sealed interface Message {
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
      * @param held for the lanes of those tasks, the share of the last moments for which the pace was the limit
+     * @param usedApart whether any task has just used stores apart from ingest
      * @param url where other workers can ask it for its pieces, if they can
      */
     record Poll(
@@ -42,7 +43,9 @@ public sealed interface Message {
             int slots,
             Set<Long> running,
             Map<Lane, Double> held,
-            @Nullable String url) implements Message {}
+            boolean usedApart,
+            @Nullable String url)
+            implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
 

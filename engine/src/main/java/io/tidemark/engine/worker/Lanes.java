@@ -1,33 +1,32 @@
 package io.tidemark.engine.worker;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.pace.LaneStore;
 import io.tidemark.engine.pace.Pace;
-import io.tidemark.engine.pace.PacedStore;
-import io.tidemark.engine.pace.Throttle;
 import io.tidemark.engine.task.Lane;
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
 /** A worker's store traffic, lane by lane, at the pace that the servers of its running tasks have set. */
 final class Lanes {
     private record Running(String server, Lane lane) {}
 
-    private final Map<Lane, Throttle> throttles = new EnumMap<>(Lane.class);
+    private final Map<Lane, LaneStore> stores = new EnumMap<>(Lane.class);
     private final Map<Lane, NodeContext> contexts = new EnumMap<>(Lane.class);
     private final Map<String, Pace> paces = new HashMap<>();
     private final List<Running> running = new ArrayList<>();
 
     Lanes(NodeContext node) {
         for (Lane lane : Lane.values()) {
-            Throttle throttle = new Throttle(node.scheduler());
-            throttles.put(lane, throttle);
-            contexts.put(lane, node.withStore(new PacedStore(node.store(), throttle)));
+            LaneStore store = new LaneStore(node.store(), node.scheduler());
+            stores.put(lane, store);
+            contexts.put(lane, node.withStore(store));
         }
     }
 
@@ -39,12 +38,16 @@ final class Lanes {
     /** For the lanes in which that server has tasks here. */
     synchronized Map<Lane, Double> heldShares(String server) {
         Map<Lane, Double> shares = new EnumMap<>(Lane.class);
-        throttles.forEach((lane, throttle) -> {
+        stores.forEach((lane, store) -> {
             if (running.contains(new Running(server, lane))) {
-                shares.put(lane, throttle.heldShare());
+                shares.put(lane, store.heldShare());
             }
         });
         return shares;
+    }
+
+    boolean usedApart() {
+        return stores.values().stream().anyMatch(LaneStore::usedApart);
     }
 
     NodeContext contextOf(Lane lane) {
@@ -69,15 +72,18 @@ final class Lanes {
 
     /** The strictest server decides for all of a lane's tasks. A lane with none keeps its rate, and so its debt. */
     private void setRates() {
-        throttles.forEach((lane, throttle) -> {
-            DoubleSummaryStatistics perTask = running.stream()
+        stores.forEach((lane, store) -> {
+            List<Pace> ofTasks = running.stream()
                     .filter(task -> task.lane() == lane)
-                    .mapToDouble(task ->
-                            paces.getOrDefault(task.server(), Pace.UNLIMITED).of(lane))
-                    .summaryStatistics();
-            if (perTask.getCount() > 0) {
-                throttle.setRate(perTask.getMin() * perTask.getCount());
+                    .map(task -> paces.getOrDefault(task.server(), Pace.UNLIMITED))
+                    .toList();
+            if (!ofTasks.isEmpty()) {
+                store.setRates(total(ofTasks, pace -> pace.of(lane)), total(ofTasks, pace -> pace.apartOf(lane)));
             }
         });
+    }
+
+    private static double total(List<Pace> ofTasks, ToDoubleFunction<Pace> rate) {
+        return ofTasks.stream().mapToDouble(rate).min().orElseThrow() * ofTasks.size();
     }
 }

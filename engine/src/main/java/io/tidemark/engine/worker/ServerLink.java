@@ -84,6 +84,7 @@ final class ServerLink {
                 Math.clamp(slots - othersBusy, 1, slots),
                 new TreeSet<>(unreported),
                 lanes.heldShares(url),
+                lanes.usedApart(),
                 urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);

@@ -169,6 +169,35 @@ class GovernorTest {
         assertThat(governor.pace(now).build()).isLessThan(before / 8);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void harmlessWorkApartFromIngestRunsAtFullSpeedFromItsStart(long gap) {
+        gapMillis = gap;
+        idle(60, 1);
+        assertThat(buildApart(5, used -> 1.1)).isEqualTo(DEMAND);
+        assertThat(buildApart(600, used -> 1.1)).isGreaterThan(0.9 * DEMAND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15, 150})
+    void workApartFromIngestYieldsToLastingHarm(long gap) {
+        gapMillis = gap;
+        idle(60, 1);
+        buildApart(5, used -> used > 1000 ? 3 : 1);
+        takeP99();
+        assertThat(buildApart(600, used -> used > 1000 ? 3 : 1)).isBetween(500.0, 1000.0);
+        assertThat(times.stream().filter(nanos -> nanos > 30 * MILLI).count()).isLessThan(times.size() / 20);
+    }
+
+    @Test
+    void workApartFromIngestWaitsUntilTheUsualIsKnown() {
+        idle(3, 1);
+        assertThat(governor.pace(now).apartOf(Lane.BUILD))
+                .isEqualTo(governor.pace(now).build());
+        buildApart(5, used -> 1);
+        assertThat(governor.pace(now).apartOf(Lane.BUILD)).isInfinite();
+    }
+
     private double p99RiseWith(DoubleUnaryOperator slowdownOfLoad) {
         idle(600, 1);
         double before = takeP99();
@@ -197,6 +226,20 @@ class GovernorTest {
             double allowed = governor.pace(now).build() * SLOTS;
             double used = Math.min(DEMAND, allowed);
             governor.held(Lane.BUILD, used / allowed, now);
+            write(slowdownOfLoad.applyAsDouble(used));
+            sum += used;
+        }
+        return sum / writes;
+    }
+
+    /** As {@link #build}, on stores that no commit uses. */
+    private double buildApart(int seconds, DoubleUnaryOperator slowdownOfLoad) {
+        double sum = 0;
+        int writes = 0;
+        for (long end = now + seconds * 1000 * MILLI; now < end; writes++) {
+            governor.running(0, SLOTS, now);
+            governor.usedApart(now);
+            double used = Math.min(DEMAND, governor.pace(now).apartOf(Lane.BUILD) * SLOTS);
             write(slowdownOfLoad.applyAsDouble(used));
             sum += used;
         }

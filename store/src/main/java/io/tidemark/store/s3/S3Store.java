@@ -7,9 +7,11 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -25,7 +27,10 @@ public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
     static final int PRECONDITION_FAILED = 412;
 
+    private static final Pattern LOOPBACK = Pattern.compile("localhost|127\\.[0-9.]+|\\[::1]");
+
     private final S3Address root;
+    private final Optional<String> remoteHost;
     private final S3Client client;
     private final S3Reads reads;
 
@@ -33,6 +38,16 @@ public final class S3Store implements ObjectStore {
         this.root = root.asFolder();
         this.client = S3Clients.create(root.endpoint());
         this.reads = new S3Reads(client);
+        URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
+        this.remoteHost = endpoint == null
+                ? Optional.of("s3://" + root.bucket())
+                : Optional.of(endpoint.getHost())
+                        .filter(LOOPBACK.asMatchPredicate().negate());
+    }
+
+    /** Names the machine behind the endpoint, or on AWS the bucket. Empty for this machine. */
+    public Optional<String> remoteHost() {
+        return remoteHost;
     }
 
     @Override

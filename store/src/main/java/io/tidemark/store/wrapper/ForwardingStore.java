@@ -24,29 +24,35 @@ public abstract class ForwardingStore implements ObjectStore {
         return request.get();
     }
 
+    /** The store that takes the requests for one object. */
+    protected ObjectStore holder(String location) {
+        return inner;
+    }
+
     @Override
     public byte[] get(String location) {
-        return around(RequestKind.GET, () -> inner.get(location), bytes -> bytes.length);
+        return around(RequestKind.GET, () -> holder(location).get(location), bytes -> bytes.length);
     }
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-        run(RequestKind.READ, slice.length(), () -> inner.read(slice, etag, target, targetOffset));
+        run(RequestKind.READ, slice.length(), () -> holder(slice.location()).read(slice, etag, target, targetOffset));
     }
 
     @Override
     public void put(String location, byte[] bytes) {
-        run(RequestKind.PUT, bytes.length, () -> inner.put(location, bytes));
+        run(RequestKind.PUT, bytes.length, () -> holder(location).put(location, bytes));
     }
 
     @Override
     public boolean putIfAbsent(String location, byte[] bytes) {
-        return around(RequestKind.PUT_IF_ABSENT, () -> inner.putIfAbsent(location, bytes), won -> bytes.length);
+        return around(
+                RequestKind.PUT_IF_ABSENT, () -> holder(location).putIfAbsent(location, bytes), won -> bytes.length);
     }
 
     @Override
     public Upload upload(String location) {
-        Upload upload = inner.upload(location);
+        Upload upload = holder(location).upload(location);
         return new Upload() {
             private long written;
 
@@ -75,7 +81,7 @@ public abstract class ForwardingStore implements ObjectStore {
 
     @Override
     public Optional<ObjectInfo> stat(String location) {
-        return around(RequestKind.STAT, () -> inner.stat(location), info -> 0);
+        return around(RequestKind.STAT, () -> holder(location).stat(location), info -> 0);
     }
 
     @Override
@@ -93,6 +99,11 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public int worthwhileReadBytes() {
         return inner.worthwhileReadBytes();
+    }
+
+    @Override
+    public boolean isApartFromIngest(String location) {
+        return inner.isApartFromIngest(location);
     }
 
     @Override

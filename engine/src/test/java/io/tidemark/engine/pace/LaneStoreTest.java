@@ -1,0 +1,50 @@
+package io.tidemark.engine.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LaneStoreTest {
+    private final SteppingClock clock = new SteppingClock();
+    private final LaneStore store = new LaneStore(
+            new ForwardingStore(new MemoryStore()) {
+                @Override
+                public boolean isApartFromIngest(String location) {
+                    return location.startsWith("apart/");
+                }
+            },
+            clock);
+
+    @Test
+    void eachKindOfStoreHasItsOwnRate() {
+        store.setRates(10, 100);
+        IntStream.range(0, 100).forEach(i -> store.stat("apart/x"));
+        assertThat(clock.seconds()).isCloseTo(1, within(0.02));
+        IntStream.range(0, 11).forEach(i -> store.stat("shared/x"));
+        assertThat(clock.seconds()).isCloseTo(2, within(0.02));
+    }
+
+    @Test
+    void tellsOfRecentUseOfStoresApart() {
+        store.stat("shared/x");
+        assertThat(store.usedApart()).isFalse();
+        store.stat("apart/x");
+        assertThat(store.usedApart()).isTrue();
+        clock.sleep(Duration.ofSeconds(2));
+        assertThat(store.usedApart()).isFalse();
+    }
+
+    @Test
+    void deletesFromBothKinds() {
+        List<String> names = List.of("apart/x", "shared/x");
+        names.forEach(name -> store.put(name, new byte[1]));
+        store.delete(names);
+        assertThat(names).allMatch(name -> store.stat(name).isEmpty());
+    }
+}
