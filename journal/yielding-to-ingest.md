@@ -41,8 +41,8 @@ throughput, so the folder store syncs in such steps.
 | **A pace for every store request of every task, cut by slow writes** | -12%; builds in 15 s against 30 | p99 78 to 92 ms, +18%, in the best of four runs and +113% in the worst; 44 to 74 s |
 
 Not built: a fixed share of the slots slows every build, also where nothing is shared. Pausing while a write is in flight never ends at 67
-writes a second. Control on the measured p99 needs minutes of commits, and a build takes seconds. A cap on requests in flight adapts to a slow
-store by itself, but misses S3 uploads, whose parts go out in the background, and would have to differ a hundredfold between a folder and S3.
+writes a second. Control on the measured p99 needs minutes of commits, and a build takes seconds. We also rejected a cap on requests in flight,
+since it would have to differ a hundredfold between a folder and S3. That was wrong, and [it came later](steering-the-pace.md).
 
 ## What listing every commit showed
 

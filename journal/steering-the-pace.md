@@ -1,0 +1,70 @@
+# Steering the pace
+
+## Problem
+
+[Pacing every request](yielding-to-ingest.md) kept the promise on a folder store, but not on one small MinIO that held both the log and the
+data. There the write p99 rose by 34% and 76% in the reported runs. On virtual machines of 8 cores the same code (`cd2cde9`) gave +174% and +320% at the
+tenfold rate. Writes were slow even at the least pace, so we guessed that the floor was too high.
+
+The figures here are single runs of `bench/scripts/ingest.sh`, on noisy machines, so only large steps mean anything.
+[The final ones](../docs/performance/ingest.md) have the spread.
+
+## The queue, not the rate
+
+A throw-away trace of every store request showed the server's requests with a p99 of 8 ms while the worker had fewer than 8 reads in flight, and 39 ms
+or more with 8 and over. Even spacing does not bound that number. When MinIO pauses to collect garbage, requests keep coming at the set rate,
+and the commit that arrives next waits behind them all. By the time that a slow write reaches the sequencer, the harm is done.
+
+So a worker keeps no more requests in flight than its rate times the latency of a small read with no queue. It takes that latency as the least of its
+recent medians, which gives the right window on a folder and on S3 with no setting. A part of a multipart upload holds its place until it has been sent.
+
+| Design, narrow table on MinIO, tenfold | Rise of the write p99 | Both indexes |
+| --- | --- | --- |
+| Spacing alone (`cd2cde9`) | +174%, +320% | |
+| And the window (756a657) | +48% | 76 s |
+| And a floor at a quarter of the starting pace (6d26051) | +14%; with key packs +44%, +24% | 131 s; 91 s, 42 s |
+| **The window, the old floor, and a stricter controller (01b12ec)** | +13%, on a quieter machine | 26 s, 123 s |
+
+The low floor lost. Chance drove the rate down to it, and it then stayed there, since the slow writes had other causes.
+
+## The controller
+
+The old one let writes be 10% slower before it called them slow, and cut little for a stall. It so settled where the p99 was a third higher. A benchmark run
+takes ten minutes and its p99 moves by a fifth, so we tuned the steps on a model of a store, as `GovernorTest` has it.
+
+| Modelled harm | Rise of the p99 at 6.7 and 67 writes a second: old | New |
+| --- | --- | --- |
+| A queue that grows with the load | +27%, +34% | +14%, +10% |
+| Rare stalls that grow more frequent | +73%, +64% | +35%, +10% |
+| None: the share of its speed that a build keeps | 88 to 99% | 72 to 98% |
+
+- A stall that comes again soon cuts by its length. A lone one is usually chance.
+- The margin fell from 10% to 3%, but follows the median by up to 10%, because index entries slow every write and no yielding helps.
+- The quick first growth overshoots about threefold before slow writes tell of it. It is now taken back to where harm began.
+- Shifting or scaling the old samples when the median rose, in place of learning anew, was no better. Nor was a take-back to the geometric mean.
+
+At 6.7 writes a second the limit is the signal. A rise of the p99 by a fifth makes about one more write in a hundred a stall, which is one in 15 s.
+A controller that acts on so little also acts on chance.
+
+## Stores apart from ingest
+
+That cost showed on separate machines. With the log, the uploads, the server and the writers each on a machine of their own, the build shared nothing with a write. Yet
+its pace wandered between 300 and 1,400, and a build took 49 s where its CPU needed 28. The window made it worse, since there the network sets the
+time of a large read, and not the store's queue.
+
+| Option | Verdict |
+| --- | --- |
+| A more patient controller for all | Not built: the model above shows what it costs on a shared store |
+| Probe the stores fifty times a second, for a richer signal | Not built: it adds load and objects to the very stores that are short of room |
+| No pace for stores that hold neither log nor uploads | A shared network, or writers that register files from those stores, would go unnoticed |
+| **A second, patient controller for those stores (2a33e05)** | Taken. The layout says which explanation of a slow write is likely. |
+
+It sums evidence that usual writes wear down, and halves its rate when the sum passes a bound. Its first growth step, 0.5% a write, left 7% of
+the writes slow against a modelled hard limit, since it found that limit again every 140 writes. It is 0.2% now.
+
+## Noise that was not ours
+
+- A server's heap that grew on a virtual machine stalled commits for 130 to 240 ms, first when the larger sidecars of a build came. The benchmark now
+  touches its heaps at the start, and [a deployment should too](../docs/deployment.md).
+- On 2 cores, MinIO's garbage collector sets the p99. It pauses requests for 30 to 90 ms after about every 190 MB that it allocates: every 12 s under
+  the standard ingest alone, and every second beside a build. Any further load on such a store so raises the p99.
