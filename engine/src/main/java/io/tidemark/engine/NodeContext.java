@@ -17,7 +17,7 @@ public record NodeContext(
         Settings settings,
         RunWriter runWriter,
         PieceExchange pieces) {
-    private static final long MOST_KEPT_PIECE_BYTES = 384 << 20;
+    private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
     public NodeContext(

@@ -129,7 +129,9 @@ public final class TaskBoard {
         return new Message.Assignments(
                 scheduler.await(reply).entrySet().stream()
                         .map(lease -> new Message.Assignment(
-                                lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
+                                lease.getKey(),
+                                lease.getValue().group.lane,
+                                Smile.write(lease.getValue().task.inTurn(lease.getKey()))))
                         .toList(),
                 pace);
     }
@@ -181,7 +183,11 @@ public final class TaskBoard {
                         && seats.size() > 1
                         && ticket.group.slow(now - ticket.waitedSinceNanos)) {
                     ticket.queued = true;
-                    queue(ticket.group.lane).addLast(ticket);
+                    if (ticket.group.nearlyDone()) {
+                        queue(ticket.group.lane).addFirst(ticket);
+                    } else {
+                        queue(ticket.group.lane).addLast(ticket);
+                    }
                 }
             }
         }
