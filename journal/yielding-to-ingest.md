@@ -12,24 +12,29 @@ machine whose other cores were busy. A p99 of 2,000 commits moves by a fifth bet
 
 ## CPU and disk
 
-The two probes here were throw-away programs.
+The probes here and under [Sessions](#sessions) ran on four cores of a 32-core virtual machine whose disk had other users:
 
-**CPU priority was the first guess, and seemed wrong.** A probe that passes work between two threads, beside five spinning processes on
-four cores, had a median of 2.3 ms with the spinners at nice 10, 2.3 at nice 19, 2.4 under `SCHED_IDLE` and 2.5 with no spinners.
+```sh
+taskset -c 0-3 bench/scripts/probes.py cpu /var/tmp --seconds 4    # twice
+taskset -c 0-3 bench/scripts/probes.py disk /var/tmp --seconds 6
+```
+
+**CPU priority was the first guess, and seemed wrong.** Work that is passed between two threads, beside a spinning process on each
+core, has a median of 0.6 ms with the spinners at nice 10, 0.7 to 0.8 under `SCHED_IDLE` and 0.9 to 1.1 with no spinners.
 Nice 10 stayed, since a lower priority would only starve heartbeats.
 
-**The disk was a real cause.** A 300 KB synced write, beside threads that write 32 MiB files:
+**The disk was a real cause.** A 300 KB synced write, beside processes that write 32 MiB files:
 
 | Bulk writers | Synced every | MB/s | Small write p50 / p90 / p99, ms |
 | --- | --- | --- | --- |
-| None | | | 2.6 / 3.4 / 4.6, and 7.2 in a second run |
-| 8 | 32 MiB | 1,205 | 2.6 / 93 / 118 |
-| 8, capped | 32 MiB | 102 | 2.7 / 3.3 / 13.8 |
-| 8 | 1 MiB | 1,196 | 5.1 / 8.0 / 10.4 |
-| 1 | 1 MiB | 707 | 2.4 / 3.2 / 4.4 |
-| 1 | 256 KiB | 253 | 3.0 / 4.2 / 5.4 |
+| None | | | 1.4 / 1.6 / 2.0 |
+| 8 | 32 MiB | 1,985 | 56 / 112 / 149 |
+| 8, capped | 32 MiB | 134 | 1.2 / 1.4 / 21 |
+| 8 | 1 MiB | 1,767 | 6.6 / 12 / 17 |
+| 1 | 1 MiB | 967 | 1.7 / 4.3 / 6.3 |
+| 1 | 256 KiB | 621 | 1.3 / 2.8 / 6.5 |
 
-A rate cap makes long waits rarer but no shorter, and a p99 sees them all the same. Steps of 1 MiB shorten them at no cost in
+A rate cap makes long waits rarer, but a p99 still sees them. Steps of 1 MiB shorten them for a tenth of the
 throughput, so the folder store syncs in such steps.
 
 ## Three designs
@@ -68,17 +73,17 @@ which settled it in three runs.
 ## Sessions
 
 At the standard rate on four shared cores, the median commit call on a disk was 5.9 ms with the worker idle and 11 ms whenever it was busy, even when it
-only read. So CPU priority was not the wrong guess that the first probe had made it: that probe ran in one session, and `cluster up` gave each node
-its own, which Linux schedules as separate groups. Three synced writes in a row, beside four spinning processes on four cores:
+only read. So CPU priority was not the wrong guess that the first probe had made it: that probe never waits for the disk, and `cluster up` gave each node
+a session of its own, which Linux schedules as separate groups. Three synced writes in a row, beside four spinning processes on four cores:
 
 | The spinners are in | Median, ms, in two rounds |
 | --- | --- |
-| The same session, at nice 10 | 2.0, 2.2 |
-| The same session, under `SCHED_IDLE` | 2.0, 2.3 |
-| Their own sessions, each at nice 10 or 19 | 21.9 in all four |
-| The same, and under `SCHED_IDLE` | 12.2, 13.6 |
+| No spinners | 3.2, 3.3 |
+| The same session, at nice 10 | 2.8, 2.2 |
+| The same session, under `SCHED_IDLE` | 2.5, 2.5 |
+| Their own sessions, at nice 10 or under `SCHED_IDLE` | 24.9 in all four |
 
-It was a throw-away script, and a cluster ran on the same cores. A local cluster's nodes now share their launcher's session.
+A local cluster's nodes now share their launcher's session.
 
 ## What went wrong in the controller
 
