@@ -1,5 +1,6 @@
 package io.tidemark.engine.worker;
 
+import io.tidemark.core.Loopback;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -9,6 +10,7 @@ import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +18,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's dealings with one server: polling it, and running and reporting its tasks. */
@@ -25,8 +26,6 @@ final class ServerLink {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
     private static final Duration SLOT_WAIT = Duration.ofMillis(20);
     private static final int REPORT_ATTEMPTS = 8;
-    private static final Pattern LOOPBACK_URL =
-            Pattern.compile("(?i)https?://(localhost|127\\.[0-9.]+|\\[[0:]+1])(:[0-9]+)?");
 
     private final NodeContext node;
     private final Lifetime lifetime;
@@ -62,7 +61,7 @@ final class ServerLink {
     }
 
     private static boolean onLoopback(String url) {
-        return LOOPBACK_URL.matcher(url).matches();
+        return Loopback.isHost(URI.create(url).getHost());
     }
 
     ServerLink start() {

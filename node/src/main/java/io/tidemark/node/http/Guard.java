@@ -1,11 +1,10 @@
 package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Loopback;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.Request;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Decides who may call: whoever has the token or, on a node with none, any local program but no foreign web page. */
 final class Guard {
     private static final String SCHEME = "Bearer ";
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[(::1|(0:){7}1)]");
 
     private final byte @Nullable [] token;
 
@@ -43,7 +41,7 @@ final class Guard {
     /** A page can make a browser post to loopback, and can point its own host name there to read the replies too. */
     private static void checkLocal(Request request) {
         HttpURI target = request.getHttpURI();
-        if (!LOOPBACK_HOST.matcher(target.getHost().toLowerCase(Locale.ROOT)).matches()) {
+        if (!Loopback.isHost(target.getHost())) {
             throw ErrorCode.UNAUTHORIZED.error("Cannot answer for the host '" + target.getHost()
                     + "': a node with no token answers only as localhost or a loopback address");
         }

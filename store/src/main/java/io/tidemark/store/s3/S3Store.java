@@ -1,6 +1,7 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Loopback;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -11,7 +12,6 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -27,8 +27,6 @@ public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
     static final int PRECONDITION_FAILED = 412;
 
-    private static final Pattern LOOPBACK = Pattern.compile("localhost|127\\.[0-9.]+|\\[::1]");
-
     private final S3Address root;
     private final Optional<String> remoteHost;
     private final S3Client client;
@@ -41,8 +39,7 @@ public final class S3Store implements ObjectStore {
         URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
         this.remoteHost = endpoint == null
                 ? Optional.of("s3://" + root.bucket())
-                : Optional.of(endpoint.getHost())
-                        .filter(LOOPBACK.asMatchPredicate().negate());
+                : Optional.of(endpoint.getHost()).filter(host -> !Loopback.isHost(host));
     }
 
     /** Names the machine behind the endpoint, or on AWS the bucket. Empty for this machine. */
