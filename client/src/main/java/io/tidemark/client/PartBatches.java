@@ -1,8 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.core.Lookahead;
 import io.tidemark.format.part.RowCheck;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.text.Lookahead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;

@@ -17,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -151,6 +152,18 @@ class FailoverTest {
                         .url())
                 .scan();
         assertThatThrownBy(rows::toList).hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aReadThatHasFailedNeverSeemsToEnd() throws IOException {
+        String start = ROWS_START.replace("long", "list<long>") + "{\"a\":[1]},{\"a\":[";
+        FakeServer server =
+                server(cut(start), error(ErrorCode.EXPIRED), reply(200, start + "]},{\"a\":[3]}],\"stats\":{}}"));
+        Iterator<Object[]> rows = table(server.url()).scan().iterator();
+        assertThat(rows.next()).containsExactly(List.of(1L));
+        for (int i = 0; i < 2; i++) {
+            assertThatThrownBy(rows::hasNext).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        }
     }
 
     @Test

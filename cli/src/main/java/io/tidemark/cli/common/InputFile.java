@@ -1,6 +1,7 @@
 package io.tidemark.cli.common;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -9,7 +10,6 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.text.ColumnGuesser;
 import io.tidemark.format.text.CsvOptions;
-import io.tidemark.format.text.Lookahead;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.FolderStore;

@@ -1,5 +1,6 @@
 package io.tidemark.engine.read;
 
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Joins the rows of a series of reads, and runs the next few while the caller takes rows from one. The first runs on
  * the caller's thread, so a point lookup starts no other.
  */
-final class ReadAhead extends PullIterator<Row> {
+final class ReadAhead extends Lookahead<Row> {
     interface Reads {
         /** The next read, or null if there is none. With {@code early}, null may also mean "not worth starting yet". */
         @Nullable
@@ -34,8 +35,7 @@ final class ReadAhead extends PullIterator<Row> {
     }
 
     @Override
-    @Nullable
-    Row pull() {
+    protected @Nullable Row read() {
         while (!current.hasNext()) {
             if (running.isEmpty()) {
                 Supplier<Iterator<Row>> read = reads.next(false);

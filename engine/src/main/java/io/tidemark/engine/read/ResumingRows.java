@@ -1,12 +1,13 @@
 package io.tidemark.engine.read;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Lookahead;
 import io.tidemark.timeline.state.TableState;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of an answer. If cleanup takes an object from under it, it goes on after its last row with a fresh state. */
-final class ResumingRows extends PullIterator<Row> {
+final class ResumingRows extends Lookahead<Row> {
     /** Each attempt needs a new cleanup to have hit it, so this many in a row mean something else is wrong. */
     static final int MAX_ATTEMPTS = 32;
 
@@ -30,8 +31,7 @@ final class ResumingRows extends PullIterator<Row> {
     }
 
     @Override
-    @Nullable
-    Row pull() {
+    protected @Nullable Row read() {
         for (int attempt = 1; ; attempt++) {
             try {
                 if (rows == null) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.read;
 
+import io.tidemark.core.Lookahead;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
@@ -70,12 +71,11 @@ final class Scan implements ReadAhead.Reads {
         Iterator<Object[]> stored = columns.isEmpty()
                 ? Collections.nCopies(file.rows(), new Object[0]).iterator()
                 : view.readers().parquet().open(file.source()).rows(columns);
-        Iterator<Row> live = new PullIterator<>() {
+        Iterator<Row> live = new Lookahead<>() {
             private int position = -1;
 
             @Override
-            @Nullable
-            Row pull() {
+            protected @Nullable Row read() {
                 while (stored.hasNext()) {
                     Object[] values = stored.next();
                     long address = Address.of(file.id(), ++position);

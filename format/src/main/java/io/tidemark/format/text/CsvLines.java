@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.TidemarkException;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;

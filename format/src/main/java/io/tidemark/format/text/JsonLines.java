@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.TidemarkException;
 import java.io.CharConversionException;
 import java.io.IOException;

@@ -1,42 +1,42 @@
-package io.tidemark.engine.read;
+package io.tidemark.core;
 
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An iterator over whatever {@link #pull} returns until that is null. A failure repeats, so it never looks like the end. */
-abstract class PullIterator<T> implements Iterator<T> {
-    private @Nullable T pulled;
+/** An iterator over a source that can only tell of its end by being read. A failure repeats, so it never looks like the end. */
+public abstract class Lookahead<T> implements Iterator<T> {
+    private @Nullable T ahead;
     private boolean ended;
     private @Nullable RuntimeException failure;
 
-    abstract @Nullable T pull();
+    /** Returns null at the end. */
+    protected abstract @Nullable T read();
 
     @Override
     public final boolean hasNext() {
         if (failure != null) {
             throw failure;
         }
-        if (pulled == null && !ended) {
+        if (ahead == null && !ended) {
             try {
-                pulled = pull();
+                ahead = read();
             } catch (RuntimeException e) {
                 failure = e;
                 throw e;
             }
-            ended = pulled == null;
+            ended = ahead == null;
         }
         return !ended;
     }
 
     @Override
     public final T next() {
-        if (!hasNext()) {
+        T item = hasNext() ? ahead : null;
+        if (item == null) {
             throw new NoSuchElementException();
         }
-        T next = Objects.requireNonNull(pulled);
-        pulled = null;
-        return next;
+        ahead = null;
+        return item;
     }
 }
