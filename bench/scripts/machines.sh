@@ -2,6 +2,7 @@
 # Runs one machine's part of a benchmark on separate machines, in the foreground: see docs/performance/scale.md.
 # Usage: machines.sh --log HOST:PORT --stores LIST [--uploads LIST] [--servers LIST] [--workers LIST] PART
 # where a LIST is HOST:PORT,... and PART is one of
+#   touch                          fills the free memory once, which a fresh virtual machine does seven times slower
 #   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
 #   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
 #   generate|build|job [FLAG]      that benchmark
@@ -51,6 +52,10 @@ run_node() {
 }
 
 case $part in
+  touch)
+    exec dd if=/dev/zero of=/dev/null iflag=fullblock count=1 status=none \
+      bs="$(awk '/^MemFree/ { print int($2 * 0.85) }' /proc/meminfo)K"
+    ;;
   store)
     mkdir -p "$2/$(bucket "$1")"
     # MinIO allocates about 1 MiB a request, and by default spends much of its time collecting that.

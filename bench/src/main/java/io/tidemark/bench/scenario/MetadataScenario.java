@@ -51,6 +51,8 @@ public record MetadataScenario(int backlog, Duration window, List<IndexKind> ind
             full = CommitLatency.within(trial.ingest(), timed);
             empty = CommitLatency.within(control.ingest(), timed);
             control.verdict().firstFaults().forEach(trial.judge()::fault);
+            // Its registered files are deleted next, which its upkeep would keep failing on.
+            control.table().drop();
         }
         trial.rig().console().say("Commits: %s, and on an empty table %s", full.call(), empty.call());
         long heap = trial.rig().largestLiveServerHeap();
