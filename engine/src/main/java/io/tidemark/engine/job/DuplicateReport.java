@@ -57,7 +57,9 @@ final class DuplicateReport {
         } catch (DamagedObjectException damage) {
             // Cleanup may have overtaken the step. But lasting damage should not fill the log.
             term.lifetime().pause(PAUSE_AFTER_DAMAGE);
-            throw damage;
+            if (due()) {
+                throw damage;
+            }
         }
     }
 
