@@ -43,13 +43,25 @@ final class Packing {
 
     /** Chooses the end of a round, packs what comes before it, and returns it. */
     long closeRound(ToLongFunction<TableState> chooseEnd, Effort effort) {
+        TableState before = term.state();
+        long early = chooseEnd.applyAsLong(before);
+        // A round that is behind finds its packs made, and the running turn has only later commits.
+        if (before.tail().packedIn(early, early)
+                && wantedBy(before.tail(), early).isEmpty()) {
+            roundEnd = early;
+            return early;
+        }
         return turns.call(() -> {
             TableState state = term.state();
             long end = chooseEnd.applyAsLong(state);
             roundEnd = end;
-            write(worthwhile(candidates(state.tail(), state.tail().settledThrough(), end)), effort);
+            write(wantedBy(state.tail(), end), effort);
             return end;
         });
+    }
+
+    private List<List<TailCommit>> wantedBy(Tail tail, long end) {
+        return worthwhile(candidates(tail, tail.settledThrough(), end));
     }
 
     private List<List<TailCommit>> fullPacks() {

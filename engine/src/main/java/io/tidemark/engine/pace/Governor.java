@@ -77,7 +77,9 @@ public final class Governor {
         if (!ingest.steady(nowNanos)) {
             return Integer.MAX_VALUE;
         }
-        double useful = upkeep.limiting(nowNanos) ? upkeep.rate() / AMPLE_RATE_PER_TASK : running * 1.125 + 1;
+        double fed = upkeep.rate() / AMPLE_RATE_PER_TASK;
+        double grown = Math.max(running * 1.125 + 1, upkeepIsBehind(nowNanos) ? fed : 0);
+        double useful = upkeep.limiting(nowNanos) ? fed : grown;
         return (int) Math.max(LEAST_UPKEEP_TASKS, useful);
     }
 

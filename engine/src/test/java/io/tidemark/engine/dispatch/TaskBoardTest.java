@@ -3,6 +3,7 @@ package io.tidemark.engine.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.pace.Write;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.DeleteObjects;
@@ -64,6 +65,18 @@ class TaskBoardTest {
         pass(Duration.ofSeconds(5));
         finish("other", poll("other"));
         assertThat(result.join().get(Integer.class)).isEqualTo(7);
+    }
+
+    @Test
+    void aBuildDoesNotTakeUpkeepsSlotsWhileTheTailIsOverlong() {
+        board.wrote(new Write("t", Duration.ofMillis(10), 1000, 4));
+        submit(Lane.BUILD, 20);
+        List<Message.Assignment> share = poll("worker");
+        assertThat(share).hasSize(2);
+
+        finish("worker", share);
+        pass(Duration.ofSeconds(3));
+        assertThat(poll("worker")).hasSize(10);
     }
 
     @Test

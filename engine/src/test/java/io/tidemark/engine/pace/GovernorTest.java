@@ -133,6 +133,7 @@ class GovernorTest {
         idle(60, 1);
         assertThat(governor.pace(now).upkeep()).isGreaterThan(5 * usual);
         assertThat(governor.upkeepIsBehind(now)).isTrue();
+        assertThat(governor.usefulUpkeepTasks(0, now)).isGreaterThan(10);
     }
 
     @Test
