@@ -31,7 +31,7 @@ def main() -> int:
         case "node-options":
             print(*NODE_OPTIONS)
         case "record":
-            record(options.dir, options.url, options.lake, options.seed, options.seconds, options.rate)
+            record(options.dir, options.url, options.worker, options.lake, options.seed, options.seconds, options.rate)
         case "judge":
             return _judge(options.dir)
         case "victim":
@@ -97,6 +97,7 @@ def _parser() -> argparse.ArgumentParser:
     remote.add_argument(
         "--url", action="append", required=True, help="a server; give each. The token is $TIDEMARK_TOKEN"
     )
+    remote.add_argument("--worker", action="append", default=[], help="a worker's URL, to count its reads from peers")
     remote.add_argument("--lake", help="a folder or s3://bucket/prefix that the servers --allow, for registered files")
 
     commands.add_parser("judge", help="judge a record").add_argument(

@@ -67,6 +67,8 @@ class Sample:
         self.add("verify", "verify", {}, {"exact": True, "instant": 8}, READY)
         self.add("still ready", "status", {}, status("ready", 3), READY)
         self.add("plan j", "create_index", {"name": "j", "columns": ["postcode"]}, status("building", 0, 10), ABORTED)
+        self.add("limit", "limit", {"max_rows_per_second": 20}, status("building", 0, 10), ABORTED)
+        self.add("limited", "status", {}, status("building", 0, 10), ABORTED)
         self.add("abort", "abort", {}, status("failed", 0, 10), ABORTED)
         self.add("failed lookup", "lookup", {"equals": "E1"}, {"error": "not_ready"}, ABORTED, 409)
         self.add("still failed", "status", {}, status("failed", 0, 10), ABORTED)
@@ -129,6 +131,7 @@ def status(state: str, rows_done: int, plan_instant: int = 4) -> Json:
     return {
         "state": state,
         "reason": reason,
+        "max_rows_per_second": 20,
         "rows_done": rows_done,
         "plan_instant": plan_instant,
         "ready_instant": ready_instant,

@@ -6,6 +6,7 @@ from sample import (
     A1,
     A2,
     A3,
+    ABORTED,
     B1,
     C1,
     DOUBT1,
@@ -26,6 +27,8 @@ from sample import (
 from historycheck.judge.verdict import Promise
 from historycheck.record import Fault, Json
 
+LOWER_LIMIT = status("building", 0, 10) | {"max_rows_per_second": 10}
+
 # What is wrong: the call, the reply and status that it gets, and the promise that this breaks.
 DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a repeat commits again": ("repeat", {"instant": 7}, 200, Promise.COMMITS_ONCE),
@@ -43,6 +46,8 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a time means too late an instant": ("by time", rows(8, A3, C1, HELD), 200, Promise.FRESH),
     "a dropped index comes back": ("listing", table(11, "i", "j"), 200, Promise.DROPS_ARE_FINAL),
     "a creation gets an older index": ("plan j", status("building", 0), 200, Promise.DROPS_ARE_FINAL),
+    "a limit is ignored": ("limit", LOWER_LIMIT, 200, Promise.LIMITS_STAY),
+    "an earlier limit comes back": ("limited", LOWER_LIMIT, 200, Promise.LIMITS_STAY),
     "a commit is lost": ("last scan", rows(13, A3, C1), 200, Promise.DURABLE),
     "a row is doubled": ("last scan", rows(13, A3, C1, HELD, HELD), 200, Promise.DURABLE),
     "a commit is half applied": ("last scan", rows(13, A3, B1, C1, HELD), 200, Promise.DURABLE),
@@ -168,6 +173,23 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(1, sample.verdict().figures["late_creations"])
         sample.calls["plan j"].note = sample.calls["plan j"].note | {"seen": "id:9"}
         self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
+
+    def test_a_limit_may_come_back_only_if_the_network_delayed_an_unguarded_one(self) -> None:
+        sample = Sample()
+        sample.add("late", "limit", {"max_rows_per_second": 10}, {}, ABORTED, 0)
+        sample.doctor("limited", LOWER_LIMIT)
+        sample.faults.append(Fault("freeze", 0, 99, ["s"]))
+        self.assertIn(Promise.LIMITS_STAY, sample.verdict().violations)
+        sample.faults.append(Fault("partition-from-everyone", 0, 99, ["s"], delays_clients=True))
+        self.assert_passes(sample)
+        sample.calls["late"].note = ABORTED | {"seen": "id:9"}
+        self.assertIn(Promise.LIMITS_STAY, sample.verdict().violations)
+
+    def test_reads_from_peers_add_up_over_restarts(self) -> None:
+        sample = Sample()
+        for pid, total in (1, 5), (1, 7), (2, 3):
+            sample.add(f"stats {total}", "stats", {}, {"name": "w", "pid": pid, "bytes_from_peers": total})
+        self.assertEqual({"w": 10}, sample.verdict().figures["bytes_from_peers"])
 
     def test_times_may_be_off_only_as_far_as_a_fault_moved_a_clock(self) -> None:
         for clock_seconds, passes in (2, False), (3, True):

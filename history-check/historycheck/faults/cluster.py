@@ -95,7 +95,7 @@ class Cluster:
             node.disk = self._disk(disk)
             # "ip netns exec" would copy the mounts, and the copies would keep other nodes' disks busy.
             node.command += ["nsenter", f"--net=/run/netns/{host}"]
-        elif role == "server":
+        else:
             node.peer_link, node.peer_url = await self._link(_LOOPBACK, port)
         if self._faketime:
             node.clock = Clock(self._faketime, self._folder / f"{name}.clock")

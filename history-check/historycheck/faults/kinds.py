@@ -8,7 +8,7 @@ from .link import Mode
 
 @dataclass(frozen=True)
 class Kind:
-    victims: Literal["one", "server", "half", "workers", "all"] = "one"
+    victims: Literal["one", "server", "worker", "half", "workers", "all"] = "one"
     process: Literal["kill", "terminate", "freeze", "power"] | None = None
     disk: Literal["old", "empty"] | None = None
     store_link: Mode | None = None
@@ -22,10 +22,13 @@ KINDS = {
     "kill-old-disk": Kind(process="kill", disk="old"),
     "kill-empty-disk": Kind(process="kill", disk="empty"),
     "kill-in-flight": Kind(process="kill", store_link=Mode.SILENT),
+    "kill-worker": Kind("worker", process="kill"),
     "kill-workers": Kind("workers", process="kill"),
     "kill-all": Kind("all", process="kill"),
     "terminate": Kind(process="terminate"),
     "freeze": Kind(process="freeze"),
+    "freeze-worker": Kind("worker", process="freeze"),
+    "cut-worker": Kind("worker", peer_link=Mode.SILENT),
     "cut-from-peers": Kind("server", peer_link=Mode.SILENT),
     "cut-from-store": Kind(store_link=Mode.SILENT),
     "cut-off": Kind("server", peer_link=Mode.SILENT, store_link=Mode.SILENT),
@@ -34,6 +37,7 @@ KINDS = {
     "store-away": Kind("all", store_link=Mode.BROKEN),
     "store-loses-replies": Kind("all", store_link=Mode.LOSSY),
     "partition-one": Kind(packets="peers"),
+    "partition-worker": Kind("worker", packets="peers"),
     "partition-one-way": Kind(packets="one-way"),
     "partition-halves": Kind("half", packets="peers"),
     "partition-from-store": Kind("half", packets="peers-and-store"),

@@ -73,6 +73,8 @@ class Nemesis:
                 return cluster.nodes
             case "workers":
                 return cluster.workers
+            case "worker":
+                return [self._random.choice(cluster.workers)]
             case "half":
                 return self._random.sample(cluster.nodes, len(cluster.nodes) // 2)
             case "one" if self._random.random() < 0.35:

@@ -21,6 +21,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
+        arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
         clients = await asyncio.create_subprocess_exec(
             sys.executable,
             "-m",

@@ -13,6 +13,8 @@ from .timeline import unix_time
 
 
 def figures(calls: list[Call], commits: list[Commit], builds: list[Build], faults: list[Fault]) -> Json:
+    totals = [call for call in calls if call.kind == "stats" and call.ok]
+    calls = [call for call in calls if call.kind != "stats"]
     acknowledged = [commit for commit in commits if commit.acknowledgement]
     lookups = [call for call in calls if call.kind == "lookup" and call.ok]
     scanned = [call.reply["stats"]["files_scanned"] for call in lookups if "stats" in call.reply]
@@ -44,8 +46,29 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "share_of_lookups_with_no_scan": round(scanned.count(0) / max(1, len(scanned)), 3),
         "errors": Counter(call.error or "no reply" for call in calls if not call.ok),
         "builds": Counter(last.reply["state"] for _, last in ends),
+        "builds_ready_despite_a_worker_fault": _despite_worker_faults(builds, faults, {call.server for call in totals}),
+        "bytes_from_peers": _bytes_from_peers(totals),
         "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
     } | _pauses(calls, acknowledged, faults)
+
+
+def _despite_worker_faults(builds: list[Build], faults: list[Fault], workers: set[str]) -> int:
+    """Those that had sorted pieces and were still building when a fault hit only workers, which keep the pieces."""
+    starts = [fault.start for fault in faults if fault.nodes and workers.issuperset(fault.nodes)]
+    count = 0
+    for build in builds:
+        sorting = [call for call in build.statuses if call.reply["state"] == "building" and call.reply["rows_done"]]
+        if sorting and any(call.reply["state"] == "ready" for call in build.statuses):
+            count += any(sorting[0].end < start < sorting[-1].start for start in starts)
+    return count
+
+
+def _bytes_from_peers(totals: list[Call]) -> Counter[str]:
+    """For each worker, over all its restarts."""
+    sums: Counter[str] = Counter()
+    for reply in {(call.server, call.reply["pid"]): call.reply for call in totals}.values():
+        sums[reply["name"]] += reply["bytes_from_peers"]
+    return sums
 
 
 def _dated_ahead(calls: list[Call], acknowledged: list[Commit]) -> int:

@@ -11,6 +11,7 @@ from .errors import judge_errors
 from .existence import judge_columns, judge_existence
 from .figures import figures
 from .instants import judge_freshness, judge_retention
+from .limits import judge_limits
 from .order import HighWater
 from .timeline import Timeline, judge_timeline
 from .verdict import Promise, Verdict
@@ -56,6 +57,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
         for build in builds:
             judge_build(build, verdict)
+            judge_limits(build, faults, verdict)
         if not any(call.kind == "drop_table" for call in calls):
             _judge_recovery(table, calls, verdict)
         all_commits += commits

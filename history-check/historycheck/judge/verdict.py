@@ -18,6 +18,7 @@ class Promise(Enum):
     ONLY_READY_SERVES = "Only a ready index answers, and it never says not_ready"
     STATES_ARE_FINAL = "Ready and failed are final, and only an abort fails a sound build"
     DROPS_ARE_FINAL = "A dropped index or table stays away, unless the network delayed an unguarded creation"
+    LIMITS_STAY = "A build has its last rate limit, unless the network delayed an unguarded earlier one"
     COLUMNS_STAY = "An added column is in every later view of its table"
     DURABLE_PROGRESS = "A build's progress never goes back"
     HONEST_ERRORS = "No reply is malformed, a bug, damage, or a groundless refusal"

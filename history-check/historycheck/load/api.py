@@ -13,23 +13,24 @@ from .tables import public_name
 JSON_LINES = "application/x-ndjson"
 
 _ROUTES = {
-    "create_table": ("POST", ""),
-    "table": ("GET", "/{table}"),
-    "drop_table": ("DELETE", "/{table}"),
-    "add_column": ("POST", "/{table}/columns"),
-    "timeline": ("GET", "/{table}/timeline"),
-    "upload": ("POST", "/{table}/parts"),
-    "commit": ("POST", "/{table}/commits"),
-    "scan": ("GET", "/{table}/rows"),
-    "compact": ("POST", "/{table}/compact"),
-    "clean": ("POST", "/{table}/clean"),
-    "create_index": ("POST", "/{table}/indexes"),
-    "status": ("GET", "/{table}/indexes/{index}"),
-    "drop": ("DELETE", "/{table}/indexes/{index}"),
-    "abort": ("POST", "/{table}/indexes/{index}/abort"),
-    "limit": ("POST", "/{table}/indexes/{index}/limit"),
-    "verify": ("POST", "/{table}/indexes/{index}/verify"),
-    "lookup": ("POST", "/{table}/indexes/{index}/lookup"),
+    "stats": ("GET", "/stats"),
+    "create_table": ("POST", "/tables"),
+    "table": ("GET", "/tables/{table}"),
+    "drop_table": ("DELETE", "/tables/{table}"),
+    "add_column": ("POST", "/tables/{table}/columns"),
+    "timeline": ("GET", "/tables/{table}/timeline"),
+    "upload": ("POST", "/tables/{table}/parts"),
+    "commit": ("POST", "/tables/{table}/commits"),
+    "scan": ("GET", "/tables/{table}/rows"),
+    "compact": ("POST", "/tables/{table}/compact"),
+    "clean": ("POST", "/tables/{table}/clean"),
+    "create_index": ("POST", "/tables/{table}/indexes"),
+    "status": ("GET", "/tables/{table}/indexes/{index}"),
+    "drop": ("DELETE", "/tables/{table}/indexes/{index}"),
+    "abort": ("POST", "/tables/{table}/indexes/{index}/abort"),
+    "limit": ("POST", "/tables/{table}/indexes/{index}/limit"),
+    "verify": ("POST", "/tables/{table}/indexes/{index}/verify"),
+    "lookup": ("POST", "/tables/{table}/indexes/{index}/lookup"),
 }
 
 
@@ -41,7 +42,7 @@ class Api:
 
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
-        path = "/v1/tables" + route.format(table=public_name(table), index=note.get("index"))
+        path = "/v1" + route.format(table=public_name(table), index=note.get("index"))
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]

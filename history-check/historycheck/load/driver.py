@@ -23,7 +23,9 @@ LOAD_BEGINS = "The load begins."
 _PATIENCE_SECONDS = 180
 
 
-def record(folder: Path, servers: list[str], lake: str | None, seed: int, seconds: float, rate: float) -> None:
+def record(
+    folder: Path, servers: list[str], workers: list[str], lake: str | None, seed: int, seconds: float, rate: float
+) -> None:
     """SIGTERM ends the load early. The audit follows in either case."""
     recorder = Recorder(folder)
     api = Api(recorder, ALL_COLUMNS)
@@ -42,6 +44,7 @@ def record(folder: Path, servers: list[str], lake: str | None, seed: int, second
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
+        clients += [partial(_read_totals, run, worker) for worker in workers]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
         _together(run, (partial(audit, builder) for builder in builders))
     except GaveUp as who:
@@ -71,6 +74,12 @@ def _clients(builder: Builder) -> Iterable[Callable[[], None]]:
         yield Writer(session, f"w{number}", server).work
         for twin in "ab":
             yield Reader(session, f"r{number}{twin}", server).work
+
+
+def _read_totals(run: Run, worker: str) -> None:
+    """They end with the worker's process, so they are read all the time."""
+    while not run.stopping.wait(1):
+        run.api.call("stats", "", worker, {}, {}, 1)
 
 
 def _together(run: Run, works: Iterable[Callable[[], None]]) -> None:

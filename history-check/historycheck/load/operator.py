@@ -22,8 +22,9 @@ class Builder(Client):
             if len(self.indexes) > _KEPT_INDEXES:
                 self.drop(self.indexes[0])
             throttled = self.indexes and self.random.random() < 0.6
-            index = self.create(self.random.choice([300, 1000]) if throttled else None)
-            if self._follow(index) == "ready":
+            limit = self.random.choice([300, 1000]) if throttled else None
+            index = self.create(limit)
+            if self._follow(index, limit) == "ready":
                 self.call("verify", {}, index.note())
             elif self.rest(1):
                 self.call("status", {}, index.note())
@@ -49,8 +50,11 @@ class Builder(Client):
         if index.name not in self._doubtful_names:
             self._free_names.append(index.name)
 
-    def _follow(self, index: Index) -> str | None:
-        """Returns the state in which the build ended, or None if it is left unfinished."""
+    def _follow(self, index: Index, limit: int | None) -> str | None:
+        """Returns the state in which the build ended, or None if it is left unfinished.
+
+        The limit only rises, so a late copy of an earlier one shows as a fall.
+        """
         action = self.random.choice(["abort", "drop", "wait", "wait", "wait", "wait"]) if index.build else "wait"
         action_poll = self.random.randrange(15)
         for poll in itertools.count():
@@ -63,6 +67,8 @@ class Builder(Client):
                 break
             if poll == action_poll and action == "abort":
                 self._change("abort", {}, index)
+            if limit and poll in range(2, 40, 3):
+                self._change("limit", {"max_rows_per_second": limit + poll}, index)
             if poll == 40:
                 self._change("limit", {"max_rows_per_second": None}, index)
         return None
