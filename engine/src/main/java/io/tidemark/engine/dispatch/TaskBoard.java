@@ -2,6 +2,7 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Variant;
 import io.tidemark.engine.pace.Governor;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Write;
@@ -131,7 +132,10 @@ public final class TaskBoard {
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(),
                                 lease.getValue().group.lane,
-                                Smile.write(lease.getValue().task.inTurn(lease.getKey()))))
+                                Smile.write(
+                                        Variant.has("chance")
+                                                ? lease.getValue().task
+                                                : lease.getValue().task.inTurn(lease.getKey()))))
                         .toList(),
                 pace);
     }

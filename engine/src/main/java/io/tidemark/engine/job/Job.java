@@ -1,6 +1,7 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Variant;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Output;
@@ -58,7 +59,7 @@ final class Job implements AutoCloseable {
     }
 
     Output output() {
-        return new Output(snapshot.paths().workPrefix(pin));
+        return new Output(snapshot.paths().workPrefix(pin) + (Variant.has("direct") ? "unstored" : ""));
     }
 
     <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.core.Variant;
 import io.tidemark.engine.task.Shards;
 import io.tidemark.format.run.RangeMerge;
 import java.util.List;
@@ -12,7 +13,7 @@ final class PieceKeepers {
     private final Map<String, String> byLocation = new ConcurrentHashMap<>();
 
     void note(Shards piece) {
-        if (piece.keeper() instanceof String url) {
+        if (piece.keeper() instanceof String url && !Variant.has("store")) {
             piece.list().forEach(shard -> byLocation.put(shard.slice().location(), url));
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -51,7 +52,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
                     : WriteBehind.Sent.RECYCLE;
             open = new Open(
                     location,
-                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),
+                    new WriteBehind(
+                            piece && location.contains("unstored") ? nowhere() : store.upload(location),
+                            scheduler,
+                            limits.writeBytes(),
+                            sent),
                     new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
@@ -62,6 +67,19 @@ final class ShardWriter implements BlockSink, AutoCloseable {
                 || directory.floorBytes() >= MAX_FLOOR_BYTES) {
             endShard();
         }
+    }
+
+    private static Upload nowhere() {
+        return new Upload() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {}
+
+            @Override
+            public void finish() {}
+
+            @Override
+            public void close() {}
+        };
     }
 
     void endShard() {
