@@ -2,7 +2,6 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.Variant;
 import io.tidemark.engine.pace.Governor;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Write;
@@ -132,10 +131,7 @@ public final class TaskBoard {
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(),
                                 lease.getValue().group.lane,
-                                Smile.write(
-                                        Variant.has("chance")
-                                                ? lease.getValue().task
-                                                : lease.getValue().task.inTurn(lease.getKey()))))
+                                Smile.write(lease.getValue().task.inTurn(lease.getKey()))))
                         .toList(),
                 pace);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.engine.dispatch;
 
-import io.tidemark.core.Variant;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 
@@ -51,6 +50,6 @@ public final class TaskGroup {
 
     /** Whether only its last few tasks are left. */
     boolean nearlyDone() {
-        return sealed && !Variant.has("patient") && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
+        return sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
     }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.core.Variant;
-
 /**
  * How a backfill divides its work. Large pieces are cheaper, since each stores a repeated key once and every range reads
  * from every piece. But the last one to finish keeps all slots waiting, so pieces shrink as the work runs out.
@@ -29,8 +27,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
 
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft) {
-        long mostPieces = Math.min(
-                (long) SMALLEST_PIECES_PER_SLOT * slots, Math.max((Variant.has("taper") ? 4L : 2L) * AMPLE_FAN, slots));
+        long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
         long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
@@ -44,9 +41,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
             return 1;
         }
         long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
-        long worthReading = Math.max(
-                Math.min(slots, Variant.has("ranges") ? 2 * AMPLE_FAN : AMPLE_FAN),
-                segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
+        long worthReading = Math.max(Math.min(slots, AMPLE_FAN), segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
         long ranges = Math.max(
                 Math.ceilDiv(segmentRows, 2 * largestRows()), Math.min(Math.ceilDiv(segmentRows, rows), worthReading));
         return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);

@@ -3,7 +3,6 @@ package io.tidemark.engine.job;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.core.Variant;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.BackfillDivided;
@@ -72,7 +71,6 @@ final class Build {
     }
 
     private void backfill() {
-        LOG.info("Variant {}", Variant.begin(index.id()));
         try (Job job = Job.backfilling(term, index.id())) {
             Backfill progress = current().backfill().divided()
                     ? term.confirmedState().index(index.id()).backfill()

@@ -1,7 +1,6 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Variant;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Output;
@@ -59,7 +58,7 @@ final class Job implements AutoCloseable {
     }
 
     Output output() {
-        return new Output(snapshot.paths().workPrefix(pin) + (Variant.has("direct") ? "unstored" : ""));
+        return new Output(snapshot.paths().workPrefix(pin));
     }
 
     <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {

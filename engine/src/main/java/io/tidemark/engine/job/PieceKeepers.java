@@ -1,6 +1,5 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.core.Variant;
 import io.tidemark.engine.task.Shards;
 import io.tidemark.format.run.RangeMerge;
 import java.util.List;
@@ -13,7 +12,7 @@ final class PieceKeepers {
     private final Map<String, String> byLocation = new ConcurrentHashMap<>();
 
     void note(Shards piece) {
-        if (piece.keeper() instanceof String url && !Variant.has("store")) {
+        if (piece.keeper() instanceof String url) {
             piece.list().forEach(shard -> byLocation.put(shard.slice().location(), url));
         }
     }

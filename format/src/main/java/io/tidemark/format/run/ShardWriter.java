@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.store.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -52,11 +51,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
                     : WriteBehind.Sent.RECYCLE;
             open = new Open(
                     location,
-                    new WriteBehind(
-                            piece && location.contains("unstored") ? nowhere() : store.upload(location),
-                            scheduler,
-                            limits.writeBytes(),
-                            sent),
+                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),
                     new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
@@ -67,19 +62,6 @@ final class ShardWriter implements BlockSink, AutoCloseable {
                 || directory.floorBytes() >= MAX_FLOOR_BYTES) {
             endShard();
         }
-    }
-
-    private static Upload nowhere() {
-        return new Upload() {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {}
-
-            @Override
-            public void finish() {}
-
-            @Override
-            public void close() {}
-        };
     }
 
     void endShard() {
