@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,14 +120,6 @@ public final class ClusterStore implements ObjectStore {
         return remoteHostOf(holder(location))
                 .filter(host -> !ingestHosts.contains(host))
                 .isPresent();
-    }
-
-    @Override
-    public String locationInTurn(Supplier<String> newLocations, long turn) {
-        return Stream.generate(newLocations)
-                .filter(location -> dataStoreIndex(location, data.size()) == Math.floorMod(turn, data.size()))
-                .findFirst()
-                .orElseThrow();
     }
 
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */

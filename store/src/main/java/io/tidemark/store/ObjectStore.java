@@ -6,7 +6,6 @@ import io.tidemark.core.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,11 +57,6 @@ public interface ObjectStore extends AutoCloseable {
     /** Whether the location is on a machine that holds neither the log nor uploads, so that no commit queues behind it. */
     default boolean isApartFromIngest(String location) {
         return false;
-    }
-
-    /** One of some random new locations, chosen so that consecutive turns fall on different machines if there are several. */
-    default String locationInTurn(Supplier<String> newLocations, long turn) {
-        return newLocations.get();
     }
 
     /** For unique names only. */

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,17 +86,6 @@ class ClusterStoreTest extends StoreContract {
         IntStream.range(0, 90).forEach(i -> store.put("tables/t/" + i, bytes(1)));
         for (String name : List.of("main", "data1", "data2")) {
             assertThat(Stores.openPlain(at(name)).list("tables/", 99)).hasSizeBetween(15, 45);
-        }
-    }
-
-    @Test
-    void namesChosenInTurnFillTheDataStoresEvenly() {
-        Random random = new Random(1);
-        for (long turn = -45; turn < 45; turn++) {
-            store.put(store.locationInTurn(() -> "tables/t/" + random.nextLong(), turn), bytes(1));
-        }
-        for (String name : List.of("main", "data1", "data2")) {
-            assertThat(Stores.openPlain(at(name)).list("tables/", 99)).hasSize(30);
         }
     }
 

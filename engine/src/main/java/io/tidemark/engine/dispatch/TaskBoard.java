@@ -129,9 +129,7 @@ public final class TaskBoard {
         return new Message.Assignments(
                 scheduler.await(reply).entrySet().stream()
                         .map(lease -> new Message.Assignment(
-                                lease.getKey(),
-                                lease.getValue().group.lane,
-                                Smile.write(lease.getValue().task.inTurn(lease.getKey()))))
+                                lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
                         .toList(),
                 pace);
     }
@@ -183,11 +181,7 @@ public final class TaskBoard {
                         && seats.size() > 1
                         && ticket.group.slow(now - ticket.waitedSinceNanos)) {
                     ticket.queued = true;
-                    if (ticket.group.nearlyDone()) {
-                        queue(ticket.group.lane).addFirst(ticket);
-                    } else {
-                        queue(ticket.group.lane).addLast(ticket);
-                    }
+                    queue(ticket.group.lane).addLast(ticket);
                 }
             }
         }

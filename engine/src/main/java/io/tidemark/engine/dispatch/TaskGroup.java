@@ -11,8 +11,6 @@ public final class TaskGroup {
 
     private static final int TASKS_PER_LAST_TASK = 8;
     private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long MIN_SLOW_NANOS_OF_LAST_TASKS =
-            Duration.ofSeconds(1).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
     final Lane lane;
@@ -41,15 +39,8 @@ public final class TaskGroup {
         if (finished == 0) {
             return nanos > UNKNOWN_SLOW_NANOS;
         }
-        double mean = (double) totalNanos / finished;
+        boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
         return nanos
-                > (nearlyDone()
-                        ? Math.max(MIN_SLOW_NANOS_OF_LAST_TASKS, SLOW_FACTOR_OF_LAST_TASKS * mean)
-                        : Math.max(MIN_SLOW_NANOS, SLOW_FACTOR * mean));
-    }
-
-    /** Whether only its last few tasks are left. */
-    boolean nearlyDone() {
-        return sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
+                > Math.max(MIN_SLOW_NANOS, (last ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR) * totalNanos / finished);
     }
 }

@@ -35,11 +35,6 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
     }
 
     @Override
-    public IndexFiles inTurn(long turn) {
-        return new IndexFiles(index, files, purpose, output.inTurn(turn));
-    }
-
-    @Override
     public Class<Shards> resultType() {
         return Shards.class;
     }

@@ -36,11 +36,6 @@ public record MergeRange(Layout layout, RangeMerge range, List<String> keepers, 
     }
 
     @Override
-    public MergeRange inTurn(long turn) {
-        return new MergeRange(layout, range, keepers, output.inTurn(turn));
-    }
-
-    @Override
     public Class<Shards> resultType() {
         return Shards.class;
     }

@@ -21,12 +21,4 @@ public interface Task<R> {
     R run(NodeContext node);
 
     Class<R> resultType();
-
-    /**
-     * This task as one of a series that write to the data stores by turns. Left to chance, one store would get nearly
-     * twice its share of a round of large objects, and everything would wait for it.
-     */
-    default Task<R> inTurn(long turn) {
-        return this;
-    }
 }

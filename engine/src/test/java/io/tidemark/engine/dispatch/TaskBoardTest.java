@@ -147,17 +147,6 @@ class TaskBoardTest {
         assertThat(secondsUntilCopied(Set.of(all.getFirst().id()), 0)).isEqualTo(2);
     }
 
-    @Test
-    void theCopyOfAGroupsLastTaskGoesAheadOfTheNextGroup() {
-        board.seal(submit(Lane.BUILD, 8));
-        List<Message.Assignment> all = poll("busy");
-        finish("busy", all.subList(1, 8));
-        poll("idle");
-        board.submit(new DeleteObjects(List.of("later")), new TaskGroup(Lane.BUILD));
-        pass(Duration.ofSeconds(2));
-        assertThat(poll("idle").getFirst().task()).isEqualTo(all.getFirst().task());
-    }
-
     private int secondsUntilCopied(Set<Long> running, double heldShare) {
         int seconds = 0;
         for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {

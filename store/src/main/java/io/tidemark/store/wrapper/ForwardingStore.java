@@ -107,11 +107,6 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public String locationInTurn(Supplier<String> newLocations, long turn) {
-        return inner.locationInTurn(newLocations, turn);
-    }
-
-    @Override
     public String uriOf(String location) {
         return inner.uriOf(location);
     }
