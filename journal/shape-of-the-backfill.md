@@ -1,7 +1,7 @@
 # The shape of the backfill
 
-A backfill sorts pieces of the table, writes them to the store, and merges them by key range. Three other shapes looked as if they
-might be faster. I built each on the same reader, sorter and encoder, and timed them in one process with no timeline:
+A backfill sorts pieces of the table, writes them to the store, and merges them by key range, reading each from the worker that made it where
+it can. At first merges read only the store, and three other shapes looked as if they might be faster. I built each on the same reader, sorter and encoder, and timed them in one process with no timeline:
 `BuildAlternatives` and `PartitionFirst` in `format`'s tests. They landed in `c78c886`, were timed at `a6785d7`, and have been removed.
 
 The table has 100 million narrow rows, in 16 pieces and 13 ranges, on 8 threads pinned to 8 cores of a 32-core AMD EPYC virtual machine.
@@ -34,14 +34,59 @@ it could start, where sorted pieces give their samples for nothing.
 
 ## Worker to worker
 
-*Pieces stay in memory* is the most that a direct shuffle could gain: no store, and a network that costs nothing. It saves 10 to 14% for
-hashes and 16 to 22% for postcodes. I did not build the network part, which could only lower that.
+*Pieces stay in memory* is the most that a direct shuffle could gain on one machine. It saves 10 to 14% for hashes and 16 to 22% for postcodes, and at first
+I left it there. But on separate machines the stores were saturated by the merges' small reads, so I built the network part (`987b63b`) and timed three shuffles.
 
-Against it stands recovery. Every range needs every piece, so a worker that dies during the merge takes its share of *all* unfinished
-ranges' input with it, and the merge stalls until its pieces are sorted again. If every worker dies near the end, a whole segment's sorting
-is lost, which is three quarters of its time. Through the store only running tasks are lost. Workers would also have to keep and serve 6.5 bytes a row,
-and reach each other. A sixth of the time is a fair price for not doing any of that. The sum changes if the store's bandwidth is the limit,
-since the shuffle is a third of a hash build's bytes; these runs don't cover that case.
+These runs have 3 billion rows and no ingest, on 32 workers and 24 MinIOs of 4 cores each, whose traffic goes through tunnels that use those cores. One warm
+cluster changed its design between builds, with the switch that `d3a7733` keeps. Each figure is one build. The same design differed by up to 0.9 s within this
+series, and by 2.4 s from a series twenty minutes earlier, so only larger differences count.
+
+| Shuffle | Key, s | Postcode, s | Postcode bytes a row: from the store, from workers, to the store | Store requests |
+| --- | --- | --- | --- | --- |
+| Through the store | 16.1 | 8.6 | 9.2, 0, 6.3 | 155,000 |
+| **From the workers, with a copy in the store** | 14.9, 14.0 | 7.9, 7.5 | 5.2, 3.9, 6.2 | 37,000 to 47,000 |
+| From the workers, and never stored | 12.7 | 6.2 | 5.2, 3.9, 2.7 | 44,000 |
+
+The last is faster by a further 12 and 20%, and I rejected it for its recovery. Every range needs every piece, so a worker that dies during the merge takes
+its share of *all* unfinished ranges' input with it. If every worker dies near the end, a whole segment's sorting is lost, which is three quarters of its time.
+It also fails when the pieces outgrow the workers' memory: 3 billion keys make 20 GB. With a copy in the store only running tasks are lost, and a worker
+may forget a piece whenever it likes.
+
+Workers first kept 384 MiB each. On those 32 that was too little: the first segment's pieces were gone before its merge began, and 8 of 20 GB came from the
+stores. They now keep up to 1 GiB, as their heap allows.
+
+### When a worker does not answer
+
+A first version of the exchange was right, but could be very slow in two cases that reading it again showed (`6f9e6b2`).
+
+- **Wrong bytes** failed their checksum, which was taken for damage in the store, and the segment was sorted again: for ever, if the worker stayed wrong.
+  The merge now starts again on the store alone, and only a second failure is damage.
+- **A firewall between workers** cost 2 s for each of them, 16 at a time. With 500 workers that is a minute, but a silent one is avoided for only 30 s, so every task would pay it.
+  While eight are avoided, none is asked now.
+
+With one of four workers frozen as the merge of 100 million keys began, each other worker lost 2 s once, and the build took 6.7 s where the one before took 5.6.
+A killed one cost nothing that showed (3.5 s after 4.0). Both ran on four cores of a busy machine.
+
+## Keeping 128 cores busy
+
+On 8 cores of those machines the key took 92 s, so an efficiency of 70% needs 8.2 s on 128. There the workers' cores were about 60% busy. The log of tasks showed
+two rounds of sorting and one and a half of merging, a few sorts that took twice the median and held up their segment's merge, and some stores saturated while the
+mean was half idle. I tried these in the series above.
+
+| Change | Key, s | Postcode, s | Verdict |
+| --- | --- | --- | --- |
+| With the next two (`4230179`) | 14.9, 14.0 | 7.9, 7.5 | |
+| Without writing to the stores by turns | 14.0 | 7.6 | No gain, so I removed it. I had expected a second: by chance one store of 24 gets 1.7 times its share of a round. |
+| Without early copies of the last tasks | 16.1 | 7.1 | Copies redo 5 to 9% of the sorting. They save the key from one task of 8 s, and cost the postcode more than they save. I went back to copying after 2 s, not 1 s, and behind the queue. |
+| 784 pieces that shrink towards the end, not 514 | 14.8 | 8.5 | More bytes are read twice at the ranges' edges |
+| 512 ranges, not 355 | 14.0 | 7.7 | No gain |
+| Both | 14.7 | 8.0 | No gain |
+
+On fresh workers, one slot a core took 15.8 and 7.6 s against 15.2 and 8.4 with two, and tasks of half the size 16.9 and 9.1. I did not build one request to
+a worker for all its pieces: on one machine a request cost about 0.25 ms, which makes 3% of the cores' time here.
+
+None of this helps because the limit is bytes. A key build moves 118 GB, half of it the column itself. While all slots were full the machines moved 10 to 15 GB/s in sorting and
+merging alike, where plain TCP between them reached 18.5. The tunnels took over a third of the workers' busy time. Even the shuffle that stores nothing is far from 8.2 s.
 
 ## Reading the pieces back
 
@@ -57,11 +102,11 @@ pieces and no keys stored at all. So the only way is for some rows not to be rea
 | Rice codes for the ordinals | About 1.55 at best, computed | Not built: it misses anyway, and is a new format version |
 | Leave the pieces as runs | 1.0 | Not built: upkeep would merge them just after the clock stopped |
 | **One task for a table of up to a million rows** | 1.0 | Its piece is the run. A larger table would wait for that one core. |
-| **A worker keeps its last pieces** | 1.0 on one worker, until they outgrow 384 MiB | It keeps the buffers that it sent, so nothing is copied |
+| **A worker keeps its last pieces** | 1.0 on one worker, until they outgrow its memory. 1.50 on two workers and 1.72 to 1.81 on four. | It keeps the buffers that it sent, so nothing is copied |
+| **And serves them to the others** | About 1.0 from the store on any number | The same bytes travel between workers |
 
-Kept pieces are the part of a direct shuffle that costs nothing in recovery, since the store still has every byte. But a merge finds only its own worker's pieces, so
-with W workers it is spared one read in W. Two million wide rows read 1.00 times the column on one worker, 1.50 on two and 1.72 on four, and eight million 1.81 on four. On a real cluster the goal
-is therefore missed for this column, and only a direct shuffle would meet it, by moving the same bytes on another path.
+So the goal is met for the store, whose requests and bandwidth the writers share. With the bytes between workers it is missed, and by the arithmetic above
+any shuffle of this column among many machines must miss it, or meet it only with a perfect coder.
 
 ## One pass for several indexes
 
@@ -80,7 +125,10 @@ where those needed 6.5. Pieces shrink towards the end of the backfill so that no
 With pieces of up to 8.4 million rows, a worker's memory grew from 3.8 GiB at 100 million rows to 5.5 at a billion. There were two causes. A table of 100 million rows never
 filled eight pieces of that size, so the largest is now 6.3 million. And a sorter that met a slightly larger piece than its last discarded its arrays, which stayed resident
 as garbage: six builds of the same table took the worker from 3.8 to 4.8 GB. Sorters now come in two sizes for each doubling, and the same six builds level off at 4.2.
-That left a growth from 4.1 to 4.8 GiB. I suspect the merge's read buffers, whose ranges are twice as large at a billion rows, and the cache, but did not measure it.
+That left a growth from 4.1 to 4.8 GiB. A merge read into buffers of many sizes, up to 192 MiB of them, and made its decoded blocks anew. It now reads into slabs of one size, 16 MiB
+in all on a folder and at most 64, and uses its blocks again (`41eb6ee`). After that, eight slots went from 3.7 to 4.2 GiB. Histograms of the heap after a key build put
+164 MB of live objects between the two sizes. 151 MB are arrays of numbers: sorters of the largest size, which a small table does not give to every slot, and one decoded block for each
+piece in each merge. Most of the rest is cached footers. All three have bounds that do not depend on the table.
 
 With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
 time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least
