@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A distant store behind the disk caches of all the servers. Each object is kept by one of them, so their caches add
  * up. A keeper answers at once from its disk or reports a miss, and the asker then reads the store itself, so a slow
- * store never makes a keeper look dead.
+ * store never makes a keeper look dead. Asking costs as much CPU as a lookup, so blocks in demand are copied.
  */
 public final class SharedCacheStore extends ForwardingStore {
     static final String PATH = "/internal/v1/cache";
@@ -117,14 +117,10 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {
-        List<Slice> missing = IntStream.range(0, cached.size())
-                .filter(i -> cached.get(i) == null)
-                .mapToObj(excerpt.parts()::get)
-                .toList();
+        Excerpt missing = lacking(excerpt, cached);
         long startNanos = scheduler.nanoTime();
-        Iterator<ByteBuffer> read =
-                inner.readParts(excerpt.withParts(missing), scheduler).iterator();
-        if (!missing.isEmpty() && small(excerpt)) {
+        Iterator<ByteBuffer> read = inner.readParts(missing, scheduler).iterator();
+        if (!missing.parts().isEmpty() && small(excerpt)) {
             gate.took(scheduler.since(startNanos));
         }
         return cached.stream()
@@ -140,14 +136,32 @@ public final class SharedCacheStore extends ForwardingStore {
         if (keeper.isEmpty()) {
             return disk.read(excerpt);
         }
+        List<byte @Nullable []> copies = disk.readCopies(
+                excerpt, block -> ask(keeper.get(), block, scheduler).getFirst());
+        Excerpt missing = lacking(excerpt, copies);
+        if (missing.parts().isEmpty()) {
+            return copies;
+        }
+        Iterator<byte @Nullable []> kept = ask(keeper.get(), missing, scheduler).iterator();
+        return copies.stream().map(bytes -> bytes != null ? bytes : kept.next()).toList();
+    }
+
+    private List<byte @Nullable []> ask(String keeper, Excerpt excerpt, Scheduler scheduler) {
         try {
             byte[] question = Smile.write(excerpt);
-            byte[] reply = scheduler.blocking(() -> transport.call(keeper.get(), PATH, question, PEER_TIMEOUT));
+            byte[] reply = scheduler.blocking(() -> transport.call(keeper, PATH, question, PEER_TIMEOUT));
             return Smile.read(reply, Found.class).parts();
         } catch (TidemarkException silent) {
-            peers.markSilent(keeper.get());
+            peers.markSilent(keeper);
             return noneOf(excerpt);
         }
+    }
+
+    private static Excerpt lacking(Excerpt excerpt, List<byte @Nullable []> found) {
+        return excerpt.withParts(IntStream.range(0, found.size())
+                .filter(i -> found.get(i) == null)
+                .mapToObj(excerpt.parts()::get)
+                .toList());
     }
 
     private static boolean small(Excerpt excerpt) {

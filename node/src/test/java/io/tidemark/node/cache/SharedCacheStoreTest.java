@@ -87,14 +87,20 @@ class SharedCacheStoreTest {
     }
 
     @Test
-    void whatOneServerReadTheOtherFindsCachedOnce() {
+    void whatOneServerReadTheOtherFindsCached() {
         await().atMost(PATIENCE).until(() -> storeReadsFor(members.get(0)) == 0);
         await().atMost(PATIENCE).until(() -> storeReadsFor(members.get(1)) == 0);
-        assertThat(members).allMatch(member -> member.disk().usedBytes() > 0);
-        assertThat(members.stream()
-                        .mapToLong(member -> member.disk().usedBytes())
-                        .sum())
-                .isLessThan(2L * OBJECTS * OBJECT_BYTES);
+        assertThat(distant.count(RequestKind.READ).bytes()).isLessThan(2L * OBJECTS * OBJECT_BYTES);
+    }
+
+    @Test
+    void blocksInDemandOutliveTheirKeeper() {
+        Member asker = members.get(0);
+        await().atMost(PATIENCE)
+                .until(() -> storeReadsFor(asker) == 0
+                        && asker.disk().usedBytes() >= (long) OBJECTS * (OBJECT_BYTES + 4096));
+        members.get(1).http().close();
+        assertThat(storeReadsFor(asker)).isZero();
     }
 
     @Test

@@ -14,11 +14,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +50,7 @@ public final class DiskCache implements AutoCloseable {
     private final Scheduler scheduler;
     private final Cache<BlockId, BlockFile> blocks;
     private final Cache<BlockId, Integer> misses;
+    private final Demand demand;
     private final Set<BlockId> filling = new HashSet<>();
     private final AtomicLong nextFile = new AtomicLong();
     private final AtomicBoolean warned = new AtomicBoolean();
@@ -56,6 +61,7 @@ public final class DiskCache implements AutoCloseable {
         this.budgetBytes = budgetBytes;
         this.store = store;
         this.scheduler = scheduler;
+        this.demand = new Demand(budgetBytes / 2 / BlockId.BYTES);
         this.misses = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(RECENT_MISSES)
@@ -74,15 +80,41 @@ public final class DiskCache implements AutoCloseable {
 
     /** The bytes of each part, or null for one that is not cached. */
     public List<byte @Nullable []> read(Excerpt excerpt) {
+        return read(excerpt, block -> {
+            boolean room = usedBytes() + (long) PARALLEL_FILLS * BlockId.BYTES <= budgetBytes;
+            if (room || misses.asMap().merge(block, 1, Integer::sum) >= MISSES_TO_DISPLACE) {
+                startFill(block, () -> store.read(block.slice(), block.etag()));
+            }
+        });
+    }
+
+    /**
+     * As {@link #read}, for an object that another server keeps. Only blocks that are wanted again and again are copied
+     * from there. {@code keeper} gives the one part of an excerpt, or null.
+     */
+    public List<byte @Nullable []> readCopies(Excerpt excerpt, Function<Excerpt, byte @Nullable []> keeper) {
+        return read(excerpt, block -> {
+            if (demand.warrantsCopy(block)) {
+                startFill(block, () -> keeper.apply(excerpt.withParts(List.of(block.slice()))));
+            }
+        });
+    }
+
+    private List<byte @Nullable []> read(Excerpt excerpt, Consumer<BlockId> onMiss) {
         List<byte @Nullable []> found = new ArrayList<>();
+        Set<BlockId> missed = new LinkedHashSet<>();
         for (Slice part : excerpt.parts()) {
             byte[] bytes = new byte[Math.toIntExact(part.length())];
             boolean whole = true;
             for (BlockId block : BlockId.under(excerpt, part)) {
-                whole &= copy(block, part, bytes);
+                if (!copy(block, part, bytes)) {
+                    missed.add(block);
+                    whole = false;
+                }
             }
             found.add(whole ? bytes : null);
         }
+        missed.forEach(onMiss);
         return found;
     }
 
@@ -98,7 +130,6 @@ public final class DiskCache implements AutoCloseable {
     private boolean copy(BlockId block, Slice part, byte[] target) {
         BlockFile file = blocks.getIfPresent(block);
         if (file == null) {
-            noteMiss(block);
             return false;
         }
         long partStart = part.offset() - block.slice().offset();
@@ -112,12 +143,11 @@ public final class DiskCache implements AutoCloseable {
         }
     }
 
-    private void noteMiss(BlockId block) {
-        boolean room = usedBytes() + (long) PARALLEL_FILLS * BlockId.BYTES <= budgetBytes;
-        if ((room || misses.asMap().merge(block, 1, Integer::sum) >= MISSES_TO_DISPLACE) && claim(block)) {
+    private void startFill(BlockId block, Supplier<byte @Nullable []> source) {
+        if (claim(block)) {
             scheduler.start(() -> {
                 try {
-                    fill(block);
+                    fill(block, source);
                 } finally {
                     release(block);
                 }
@@ -133,10 +163,13 @@ public final class DiskCache implements AutoCloseable {
         filling.remove(block);
     }
 
-    private void fill(BlockId block) {
+    private void fill(BlockId block, Supplier<byte @Nullable []> source) {
         Path path = folder.resolve(Long.toString(nextFile.getAndIncrement()));
         try {
-            byte[] bytes = store.read(block.slice(), block.etag());
+            byte[] bytes = source.get();
+            if (bytes == null) {
+                return;
+            }
             // Anyone may empty the node's folder at any time.
             Files.createDirectories(folder);
             blocks.put(block, BlockFile.write(path, bytes));

@@ -115,6 +115,35 @@ class DiskCacheTest {
         assertThat(files()).isEmpty();
     }
 
+    @Test
+    void aBlockInDemandIsCopiedFromItsKeeper() {
+        DiskCache cache = cache(64 << 20);
+        store.delete(List.of("object"));
+        Slice part = EXTENT.slice(BlockId.BYTES + 5, 100);
+        assertThat(readCopy(cache, part)).isNull();
+        assertThat(cache.usedBytes()).isZero();
+        for (int i = 0; i < 20; i++) {
+            readCopy(cache, part);
+        }
+        assertThat(readCopy(cache, part)).isEqualTo(expected(part));
+    }
+
+    @Test
+    void readsThatSpreadOverMoreThanTheCacheCopyNothing() {
+        DiskCache cache = cache(2 * BlockId.BYTES);
+        for (int i = 0; i < 300; i++) {
+            readCopy(cache, EXTENT.slice(i % 3L * BlockId.BYTES, 100));
+        }
+        assertThat(cache.usedBytes()).isZero();
+    }
+
+    private byte[] readCopy(DiskCache cache, Slice part) {
+        return cache.readCopies(
+                        new Excerpt(EXTENT, null, List.of(part)),
+                        block -> expected(block.parts().get(0)))
+                .get(0);
+    }
+
     private DiskCache cache(long budget) {
         return new DiskCache(folder, budget, store, new InlineScheduler());
     }
