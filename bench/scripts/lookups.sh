@@ -31,8 +31,8 @@ case $experiment in
       --warm-seconds 36 --lookup-seconds 15 --windows keys,keys
     ;;
   minio)
-    on_cluster lookup --minio --log-minio --minio-cpus 26-31 --rows 100000000 --keys-per-second "${1:-5000}" \
-      --postcodes-per-second 0 --warm-seconds 60 --lookup-seconds 15 --windows keys,keys,uniform
+    on_cluster lookup --minio --log-minio --minio-cpus 26-31 --rows 100000000 --keys-per-second 5000 \
+      --postcodes-per-second 0 --warm-seconds 81 --lookup-seconds 15 --windows keys,uniform,keys,keys "$@"
     ;;
   delay)
     generate --rows 100000000

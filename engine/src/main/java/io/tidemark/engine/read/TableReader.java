@@ -5,13 +5,17 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.live.Liveness;
 import io.tidemark.engine.live.Readers;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.format.tail.TailBudget;
+import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -24,6 +28,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -35,6 +41,7 @@ public final class TableReader {
     private final Fanout fanout;
     private final TableSource source;
     private final Recovery recovery;
+    private final TailLoader tailLoader;
     private final RollingTail tail;
     private final Warmth warmth;
     private final long smallRunRows;
@@ -44,8 +51,9 @@ public final class TableReader {
         this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = source;
         this.recovery = new Recovery(source);
+        this.tailLoader = readers.tailLoader();
         this.tail = new RollingTail(
-                readers.tailLoader(),
+                tailLoader,
                 new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),
                 context.scheduler());
         this.warmth = new Warmth(readers);
@@ -80,6 +88,20 @@ public final class TableReader {
                     readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
             view(state, state.instant());
             readers.scheduler().await(directories);
+        }
+    }
+
+    /** Lookups will need the keys of these commits as soon as the log's end is confirmed, so their reads begin now. */
+    public void expect(Supplier<List<Change>> unconfirmed) {
+        if (warmth.wanted()) {
+            readers.scheduler()
+                    .start(() -> unconfirmed.get().stream()
+                            .flatMap(change ->
+                                    change instanceof Committed commit ? commit.parts().stream() : Stream.empty())
+                            .map(Part::keys)
+                            .filter(Objects::nonNull)
+                            .limit(TailLoader.MOST_EXPECTED)
+                            .forEach(tailLoader::expect));
         }
     }
 

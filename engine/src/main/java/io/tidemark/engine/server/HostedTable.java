@@ -47,7 +47,8 @@ final class HostedTable implements TableSource {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.id = id;
-        this.timeline = new Timeline(new TableLog(host.node().store(), id), scheduler);
+        this.timeline =
+                new Timeline(new TableLog(host.node().store(), id), scheduler, changes -> reader().expect(changes));
         this.succession = new Succession(host, timeline);
         this.remains = new Remains(host.node().store(), timeline);
         this.reader = new TableReader(host.node(), this, host.scratch());

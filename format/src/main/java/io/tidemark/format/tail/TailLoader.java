@@ -1,12 +1,16 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.part.KeysRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Builds a {@link TailIndex} from the hashes in commits' key sets. */
 public final class TailLoader {
+    /** How many key sets can be {@link #expect}ed at a time. */
+    public static final int MOST_EXPECTED = 16;
+
     private static final int PARALLEL_SEGMENTS = 4;
     private static final int PARALLEL_READS = 96;
 
@@ -19,10 +23,17 @@ public final class TailLoader {
 
     private final KeySetReader keySets;
     private final Scheduler scheduler;
+    private final ExpectedHashes expected;
 
     public TailLoader(KeySetReader keySets, Scheduler scheduler) {
         this.keySets = keySets;
         this.scheduler = scheduler;
+        this.expected = new ExpectedHashes(keySets, scheduler);
+    }
+
+    /** Begins to read a key set that is likely to be loaded next. */
+    public void expect(KeysRef keys) {
+        expected.expect(keys);
     }
 
     /** Groups must be in write order. */
@@ -40,9 +51,16 @@ public final class TailLoader {
     private TailSegment build(List<Read> reads, int parallelism) {
         return TailSegment.of(
                 reads.stream().flatMap(read -> read.spans().stream()).toList(),
-                scheduler.map(reads, parallelism, read -> keySets.hashes(read.group(), scheduler)).stream()
+                scheduler.map(reads, parallelism, read -> hashes(read.group())).stream()
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    private List<long[]> hashes(KeyGroup group) {
+        return expected.take(group.first().keys())
+                .filter(read -> group.parts().size() == 1)
+                .map(read -> List.of(scheduler.await(read)))
+                .orElseGet(() -> keySets.hashes(group, scheduler));
     }
 
     private static List<List<Read>> divide(List<KeyGroup> groups) {

@@ -12,6 +12,8 @@ import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -69,6 +71,25 @@ class TailSearchTest {
                 check(probe == 0 ? tail.withFilter() : tail, randomKey(random), after, through);
             }
         }
+    }
+
+    @Test
+    void anExpectedKeySetIsReadOnceAndOneThatNeverCommitsIsLeftOut() {
+        write(1, 0, List.of("committed"));
+        write(2, 0, List.of("lost"));
+        CountingStore counted = new CountingStore(store);
+        TailLoader expecting = new TailLoader(new KeySetReader(counted, new ReadCache(scheduler, 0)), scheduler);
+        parts.forEach(part -> expecting.expect(part.keys()));
+        while (counted.count(RequestKind.READ).requests() < parts.size()) {
+            Thread.yield();
+        }
+
+        TailIndex tail = expecting.load(between(0, 1));
+
+        assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(parts.size());
+        check(tail, "committed", WriteOrder.endOf(0), 1);
+        assertThat(new TailSearch(tail, 2, keySets, scheduler).last("lost".getBytes(UTF_8), WriteOrder.endOf(0)))
+                .isNull();
     }
 
     @Test

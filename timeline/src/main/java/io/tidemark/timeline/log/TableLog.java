@@ -126,6 +126,10 @@ public final class TableLog {
         return listed(slots).mapToLong(TableLog::number).max().orElse(0);
     }
 
+    List<Change> changes(long slot, byte[] bytes) {
+        return decode(bytes, slot(slot)).changes();
+    }
+
     /** Applies the slot after a head. The caller has checked the boundary since it read the bytes. */
     Head replay(Head head, byte[] bytes) {
         String location = slot(head.slot() + 1);

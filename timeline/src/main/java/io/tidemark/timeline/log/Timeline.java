@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.change.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,19 +27,32 @@ public final class Timeline {
     private static final Duration SLOW = Duration.ofNanos(300_000);
 
     private static final int MOST_OVERTAKERS = 4;
+    private static final int MOST_SIGHTINGS = 4;
     private static final int MOST_BYTES_TO_REPLAY_TWICE = 256 << 10;
 
+    /** Hears of a new slot two requests before it is confirmed, and so also of one that is no part of the history. */
+    public interface Lookout {
+        void sighted(Supplier<List<Change>> unconfirmed);
+    }
+
     private final TableLog log;
+    private final Lookout lookout;
     private final Scheduler scheduler;
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
     private volatile boolean slow;
     private int overtakers;
+    private final AtomicLong sighted = new AtomicLong();
     private final AtomicLong promisedInstant = new AtomicLong();
 
     public Timeline(TableLog log, Scheduler scheduler) {
+        this(log, scheduler, unconfirmed -> {});
+    }
+
+    public Timeline(TableLog log, Scheduler scheduler, Lookout lookout) {
         this.log = log;
+        this.lookout = lookout;
         this.scheduler = scheduler;
     }
 
@@ -215,6 +229,10 @@ public final class Timeline {
                     scheduler.map(LongStream.range(next, next + ahead).boxed().toList(), ahead, log::read)) {
                 if (batch.isEmpty()) {
                     return batches;
+                }
+                long found = slot + 1 + batches.size();
+                if (batches.size() < MOST_SIGHTINGS && sighted.getAndAccumulate(found, Math::max) < found) {
+                    lookout.sighted(() -> log.changes(found, batch.get()));
                 }
                 batches.add(batch.get());
             }

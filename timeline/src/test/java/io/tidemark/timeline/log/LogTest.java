@@ -14,6 +14,7 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.Fixtures;
 import io.tidemark.timeline.change.BackfillDivided;
 import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.PinTaken;
@@ -21,12 +22,14 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,28 @@ class LogTest {
         released.complete(true);
         scheduler.await(first);
         assertThat(timeline.known().state().instant()).isEqualTo(instant);
+    }
+
+    @Test
+    void aLookoutHearsOfACommitOnceAndBeforeAnyReadSeesIt() {
+        Sequencer sequencer = lead(store);
+        List<Change> sighted = new ArrayList<>();
+        CompletableFuture<Head> whenSighted = new CompletableFuture<>();
+        AtomicReference<Timeline> timeline = new AtomicReference<>();
+        timeline.set(new Timeline(new TableLog(store, "t1"), scheduler, changes -> {
+            if (changes.get().get(0) instanceof Committed commit) {
+                sighted.add(commit);
+                whenSighted.complete(timeline.get().known());
+            }
+        }));
+        Head before = timeline.get().fresh();
+
+        record(sequencer, commit("a"));
+        timeline.get().fresh();
+        timeline.get().fresh();
+
+        assertThat(sighted).hasSize(1);
+        assertThat(whenSighted).isCompletedWithValue(before);
     }
 
     @Test
