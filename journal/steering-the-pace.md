@@ -43,7 +43,7 @@ takes ten minutes and its p99 moves by a fifth, so we tuned the steps on a model
 - The quick first growth overshoots about threefold before slow writes tell of it. It is now taken back to where harm began.
 - Shifting or scaling the old samples when the median rose, in place of learning anew, was no better. Nor was a take-back to the geometric mean.
 
-At 6.7 writes a second the limit is the signal. A rise of the p99 by a fifth makes about one more write in a hundred a stall, which is one in 15 s.
+At 6.7 writes a second the limit is the signal. A rise of the p99 by a fifth makes a few more writes in a hundred stall, which is one in several seconds.
 A controller that acts on so little also acts on chance.
 
 ## Stores apart from ingest
