@@ -12,14 +12,15 @@ mkdir -p "$disk" "$memory"
 export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms3g -Xmx3g -XX:+AlwaysPreTouch}
 
 # The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
+# The lookups after each build are few and short, since long ones would disturb the writes around them.
 flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 32 --min-commits "${MIN_COMMITS:-2000}"
-  --server-heap-mib 4000 --server-jvm=-Xms4000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 5000)
+  --checks 20 --limit 100 --server-heap-mib 4000 --server-jvm=-Xms4000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 5000)
 
 case $table/$store in
   narrow/folder) flags+=(--rows 300000000) ;;
   narrow/minio) flags+=(--rows 100000000) ;;
   # Full commits of wide rows would come to 150 GB before there were enough of them for a p99.
-  wide/*) flags+=(--table wide --rows 1500000 --rows-per-commit $((rate == 1 ? 900 : 300))) ;;
+  wide/*) flags+=(--table wide --rows 1500000 --rows-per-commit 300) ;;
   *) echo "Unknown table '$table' or store '$store'" >&2 && exit 2 ;;
 esac
 

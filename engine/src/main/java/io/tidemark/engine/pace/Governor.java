@@ -10,10 +10,15 @@ import java.util.Map;
  * a build always ends and upkeep keeps up. Not thread-safe.
  */
 public final class Governor {
-    private static final double LEAST_RATE = 200;
-    private static final double LEAST_RATE_PER_SLOT = 10;
+    private static final double LEAST_UPKEEP_RATE = 200;
+    private static final double LEAST_UPKEEP_RATE_PER_SLOT = 10;
     /** A little less than upkeep needs, so that it can give way for a while. A growing tail then raises the floor. */
     private static final double UPKEEP_PER_INGEST = 2;
+
+    private static final double LEAST_BUILD_RATE = 40;
+    private static final double LEAST_BUILD_RATE_PER_SLOT = 6;
+    /** Stores and machines that carry some ingest have room for this much more. */
+    private static final double BUILD_PER_INGEST = 0.25;
 
     /** A quick task reads about one object for each commit, so this spreads it over half the time until the next. */
     private static final double QUICK_RATE_PER_WRITE = 2;
@@ -41,9 +46,14 @@ public final class Governor {
     public void wrote(Write write, int slots, long nowNanos) {
         boolean wasPaced = ingest.steady(nowNanos);
         ingest.add(write, nowNanos);
-        double least = LEAST_RATE + LEAST_RATE_PER_SLOT * slots;
-        upkeep.setFloor(least + UPKEEP_PER_INGEST * ingest.loadPerSecond(), nowNanos);
-        build.setFloor(least, nowNanos);
+        upkeep.setFloor(
+                LEAST_UPKEEP_RATE
+                        + LEAST_UPKEEP_RATE_PER_SLOT * slots
+                        + UPKEEP_PER_INGEST * ingest.urgentLoadPerSecond(),
+                nowNanos);
+        build.setFloor(
+                LEAST_BUILD_RATE + LEAST_BUILD_RATE_PER_SLOT * slots + BUILD_PER_INGEST * ingest.loadPerSecond(),
+                nowNanos);
         steer(write, wasPaced, nowNanos);
     }
 

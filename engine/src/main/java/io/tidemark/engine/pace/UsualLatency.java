@@ -60,8 +60,10 @@ final class UsualLatency {
 
     Verdict judge(long nanos) {
         RecentTimes.Quantiles known = Objects.requireNonNull(usual);
-        // A few samples have no p99 to speak of, so the tail is taken to be at least exponential.
-        long p99 = Math.max(known.p99(), known.p90() + (known.p90() - known.p50()) * 3 / 2);
+        // A few samples have no p99 to speak of, so the tail is taken to be at least exponential. And one burst of
+        // lookups must not excuse stalls for minutes.
+        long spread = known.p90() - known.p50();
+        long p99 = Math.clamp(known.p99(), known.p90() + spread * 3 / 2, known.p90() + spread * 4);
         // Index entries make every write a little slower, and no yielding changes that.
         long shift = Math.clamp(lastMedian - known.p50(), 0, (long) (MOST_SHIFT * known.p50()));
         return new Verdict(above(nanos - shift, known.p90(), MARGIN), (nanos - shift) / (p99 * MARGIN + NOISE_NANOS));

@@ -99,8 +99,17 @@ class GovernorTest {
     @Test
     void aBuildBeginsGentlyAndNeverStops() {
         idle(60, 1);
-        assertThat(governor.pace(now).build()).isBetween(100.0, 500.0);
-        assertThat(build(2, used -> 10)).isBetween(100.0, 500.0);
+        assertThat(governor.pace(now).build()).isBetween(50.0, 150.0);
+        assertThat(build(2, used -> 10)).isBetween(50.0, 150.0);
+    }
+
+    @Test
+    void aBurstOfSlowWritesWhileIdleIsNoExcuseForLaterStalls() {
+        idle(120, 1);
+        idle(3, 10);
+        idle(10, 1);
+        assertThat(build(120, used -> used > 500 && random.nextDouble() < 0.04 ? 5 : 1))
+                .isLessThan(DEMAND / 4);
     }
 
     @Test
