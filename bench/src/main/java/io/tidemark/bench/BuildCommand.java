@@ -41,7 +41,10 @@ final class BuildCommand extends ScenarioCommand {
             description = "Key lookups after each build; other indexes get a twentieth. Default: ${DEFAULT-VALUE}.")
     int checks = 200;
 
-    @Option(names = "--ready-seconds", description = "At the end, time commits for this long with every index ready.")
+    @Option(
+            names = "--ready-seconds",
+            description =
+                    "Also time commits with every index ready: after each build of them all, and for at least this long in sum.")
     int readySeconds;
 
     @Option(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rounds the indexes that are built at once, for each build of a repeat
  * @param minCommits repeats go on until the idle windows and the builds each hold this many commits
- * @param readyWindow how long commits are timed at the end with every index ready
+ * @param readyWindow the least time for which commits are timed with every index ready
  * @param listCommits whether the report lists every commit
  */
 public record BuildScenario(
@@ -66,13 +66,14 @@ public record BuildScenario(
         Duration pause = firstIdleWindow;
         List<IndexBuild.Result> builds = new ArrayList<>();
         List<Window> idle = new ArrayList<>();
+        List<Window> ready = new ArrayList<>();
+        List<IndexKind> all = rounds.stream().flatMap(List::stream).toList();
         List<IndexKind> standing = List.of();
         for (int repeat = -warmups; repeat < repeats || lacksCommits(trial, idle, builds); repeat++) {
             for (List<IndexKind> kinds : rounds) {
                 drop(trial, standing);
                 if (trial.ingesting() && repeat >= 0) {
-                    trial.idle(SETTLE);
-                    idle.add(trial.idle(pause));
+                    idle.add(settled(trial, pause));
                 }
                 IndexBuild.Result build = new IndexBuild(trial, kinds, maxRowsPerSecond).awaitReady();
                 standing = kinds;
@@ -81,18 +82,20 @@ public record BuildScenario(
                     builds.add(build);
                 }
                 kinds.forEach(kind -> trial.spotCheck(kind, kind == IndexKind.KEY ? checks : Math.ceilDiv(checks, 20)));
+                if (readyWindow.isPositive() && repeat >= 0 && kinds.equals(all)) {
+                    ready.add(settled(trial, pause));
+                }
             }
         }
-        List<Window> ready = new ArrayList<>();
-        if (readyWindow.isPositive()) {
-            List<IndexKind> all = rounds.stream().flatMap(List::stream).toList();
+        Duration readyLeft = readyWindow.minusMillis(
+                (long) (1000 * ready.stream().mapToDouble(Window::seconds).sum()));
+        if (readyLeft.isPositive()) {
             if (!standing.equals(all)) {
                 drop(trial, standing);
                 standing = all;
                 new IndexBuild(trial, standing, 0).awaitReady();
             }
-            trial.idle(SETTLE);
-            ready.add(trial.idle(readyWindow));
+            ready.add(settled(trial, readyLeft));
         }
         trial.drain(standing);
         CommitLatency before = CommitLatency.within(trial.ingest(), idle);
@@ -104,6 +107,11 @@ public record BuildScenario(
                 rounds.stream().map(kinds -> median(kinds, builds)).toList();
         CommitTrace trace = listCommits ? CommitTrace.of(trial.ingest(), origin, idle, windows(builds), ready) : null;
         return new Report(trial.summary(trial.verdict()), new Figures(builds, commits, medians, trace));
+    }
+
+    private static Window settled(Trial trial, Duration length) {
+        trial.idle(SETTLE);
+        return trial.idle(length);
     }
 
     private static void drop(Trial trial, List<IndexKind> kinds) {
