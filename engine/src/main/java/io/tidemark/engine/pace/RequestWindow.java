@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 final class RequestWindow {
     private static final int READS_PER_MEDIAN = 16;
     private static final int MEDIANS_KEPT = 256;
+    /** A folder answers from memory. Its window would stay at one while the rate ran a hundredfold past any use. */
+    private static final long LEAST_NANOS = Duration.ofMillis(1).toNanos();
 
     private final Scheduler scheduler;
     private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
@@ -50,7 +52,7 @@ final class RequestWindow {
     synchronized void smallReadTook(long nanos) {
         if (reads.add(nanos) % READS_PER_MEDIAN == 0) {
             medians.add(reads.quantiles().p50());
-            unqueuedNanos = Math.max(1, medians.least());
+            unqueuedNanos = Math.max(LEAST_NANOS, medians.least());
         }
     }
 

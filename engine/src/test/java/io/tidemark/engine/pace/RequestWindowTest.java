@@ -39,6 +39,13 @@ class RequestWindowTest {
     }
 
     @Test
+    void growsWithTheRateOnAStoreThatAnswersAtOnce() {
+        window.setRate(4000);
+        readsTake(0);
+        assertThat(admitted(enter(100))).isEqualTo(4);
+    }
+
+    @Test
     void alwaysAdmitsOneAndTellsThatTheRestWait() {
         window.setRate(1);
         assertThat(admitted(enter(2))).isEqualTo(1);
