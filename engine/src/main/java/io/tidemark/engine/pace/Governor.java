@@ -126,7 +126,7 @@ public final class Governor {
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
             apart.adjust(verdict, startNanos, nowNanos);
         }
-        if (usual.addAndTellIfTooKind(nanos, undisturbed)) {
+        if (usual.addAndTellIfTooKind(nanos, undisturbed, ingest.writesPerSecond())) {
             lanes.forEach(LaneRate::startOver);
         }
     }

@@ -1,10 +1,15 @@
 package io.tidemark.engine.pace;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** The last so many durations, and their quantiles. */
 final class RecentTimes {
-    record Quantiles(long p50, long p90, long p99) {}
+    record Quantiles(long p50, long p90, long p99) {
+        Quantiles lowerOf(Quantiles other) {
+            return new Quantiles(Math.min(p50, other.p50), Math.min(p90, other.p90), Math.min(p99, other.p99));
+        }
+    }
 
     private final long[] nanos;
     private long added;
@@ -24,8 +29,14 @@ final class RecentTimes {
     }
 
     Quantiles quantiles() {
-        long[] sorted = Arrays.copyOf(nanos, size());
-        Arrays.sort(sorted);
+        return quantilesOfLast(nanos.length);
+    }
+
+    Quantiles quantilesOfLast(int count) {
+        long[] sorted = LongStream.range(added - Math.min(count, size()), added)
+                .map(number -> nanos[(int) (number % nanos.length)])
+                .sorted()
+                .toArray();
         // One standard error up: a p90 that few samples put too low would make every fifth write look slow.
         int p90 = (int) (0.9 * sorted.length + Math.sqrt(0.9 * 0.1 * sorted.length));
         return new Quantiles(

@@ -13,6 +13,10 @@ final class UsualLatency {
     }
 
     private static final int MOST_SAMPLES = 1024;
+    private static final int AMPLE_SAMPLES = 192;
+    /** Young processes get faster for minutes, so older times alone would excuse a build's harm. */
+    private static final int RECENT_SECONDS = 30;
+
     private static final int LEAST_SAMPLES = 32;
     private static final int SAMPLES_BETWEEN_MEDIANS = 8;
     private static final int SAMPLES_OF_A_FALL = 128;
@@ -30,7 +34,7 @@ final class UsualLatency {
     private RecentTimes.@Nullable Quantiles usual;
 
     /** Returns whether the write shows that earlier ones were judged too kindly. */
-    boolean addAndTellIfTooKind(long nanos, boolean wasUndisturbed) {
+    boolean addAndTellIfTooKind(long nanos, boolean wasUndisturbed, double writesPerSecond) {
         RecentTimes.Quantiles before = usual;
         if (lastFew.add(nanos) % SAMPLES_BETWEEN_MEDIANS == 0) {
             lastMedian = lastFew.quantiles().p50();
@@ -49,7 +53,8 @@ final class UsualLatency {
                 && above(lastUndisturbed.quantiles().p50(), before.p50(), RISEN)) {
             forget();
         } else if (undisturbed.add(nanos) % LEAST_SAMPLES == 0) {
-            usual = undisturbed.quantiles();
+            int recent = (int) Math.max(AMPLE_SAMPLES, writesPerSecond * RECENT_SECONDS);
+            usual = undisturbed.quantiles().lowerOf(undisturbed.quantilesOfLast(recent));
         }
         return false;
     }

@@ -127,6 +127,13 @@ class GovernorTest {
     }
 
     @Test
+    void writesThatHaveBecomeALittleFasterSetTheMeasure() {
+        idle(60, 1.4);
+        idle(35, 1);
+        assertThat(build(30, used -> used > 1000 ? 1.4 : 1)).isLessThan(2000);
+    }
+
+    @Test
     void upkeepsLeastPaceFollowsIngest() {
         gapMillis = 15;
         idle(60, 1);
