@@ -1,6 +1,7 @@
 package io.tidemark.engine.dispatch;
 
 import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Seat {
     long heardNanos;
     long restUntilNanos;
     Pace toldPace = Pace.UNLIMITED;
+    Map<Lane, StoreUse> uses = Map.of();
 
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
@@ -45,11 +47,21 @@ final class Seat {
     }
 
     /** The time for which the pace held a task since the last poll does not count towards its being slow. */
-    void excuse(Map<Lane, Double> heldShares, long nowNanos) {
+    void excuse(long nowNanos) {
         for (Lease lease : leases.values()) {
             long nanos = Math.min(nowNanos - heardNanos, nowNanos - lease.startNanos());
-            lease.ticket().waitedSinceNanos += (long) (nanos * heldShares.getOrDefault(lease.ticket().group.lane, 0.0));
+            StoreUse use = uses.get(lease.ticket().group.lane);
+            lease.ticket().waitedSinceNanos += use == null ? 0 : (long) (nanos * use.heldShare());
         }
+    }
+
+    int tasksOnlyApart(Lane lane) {
+        StoreUse use = uses.get(lane);
+        return use == null || !use.onlyApart()
+                ? 0
+                : (int) leases.values().stream()
+                        .filter(lease -> lease.ticket().group.lane == lane)
+                        .count();
     }
 
     boolean needsTelling(Pace pace) {

@@ -105,13 +105,11 @@ public final class TaskBoard {
             slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
-            seat.excuse(poll.held(), scheduler.nanoTime());
+            seat.uses = poll.uses();
+            seat.excuse(scheduler.nanoTime());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
-            poll.held().forEach((lane, share) -> governor.held(lane, share, scheduler.nanoTime()));
-            if (poll.usedApart()) {
-                governor.usedApart(scheduler.nanoTime());
-            }
+            poll.uses().forEach((lane, use) -> governor.used(lane, use, scheduler.nanoTime()));
             // A lease that the worker doesn't list was in a reply that got lost.
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))
@@ -191,6 +189,7 @@ public final class TaskBoard {
         if (!queue(Lane.BUILD).isEmpty()) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
+        governor.onlyApart(tasksOnlyApart(Lane.UPKEEP), tasksOnlyApart(Lane.BUILD));
         usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
         dispatch(Share.FAIR);
         dispatch(Share.ANY);
@@ -242,6 +241,12 @@ public final class TaskBoard {
     private void count(Lane lane, int change) {
         running[lane.ordinal()] += change;
         governor.running(running(Lane.UPKEEP), running(Lane.BUILD), scheduler.nanoTime());
+    }
+
+    private int tasksOnlyApart(Lane lane) {
+        return seats.values().stream()
+                .mapToInt(seat -> seat.tasksOnlyApart(lane))
+                .sum();
     }
 
     /** Ends polls early, since their replies carry the pace. */

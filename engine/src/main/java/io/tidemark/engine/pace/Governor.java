@@ -62,16 +62,20 @@ public final class Governor {
         build.setTasks(buildTasks, nowNanos);
     }
 
-    /** A worker's word on the share of the time for which the pace was a lane's limit. */
-    public void held(Lane lane, double share, long nowNanos) {
-        if (lane != Lane.QUICK) {
-            rateOf(lane).held(share, nowNanos);
-        }
+    /** How many of the running tasks are on workers that need none of their lane's rate. */
+    public void onlyApart(int upkeepTasks, int buildTasks) {
+        upkeep.setTasksOnlyApart(upkeepTasks);
+        build.setTasksOnlyApart(buildTasks);
     }
 
-    /** A worker's word that its tasks have just used stores apart from ingest. */
-    public void usedApart(long nowNanos) {
-        apart.used(nowNanos);
+    /** Takes a worker's word. */
+    public void used(Lane lane, StoreUse use, long nowNanos) {
+        if (use.apart()) {
+            apart.used(nowNanos);
+        }
+        if (lane != Lane.QUICK && !use.onlyApart()) {
+            rateOf(lane).held(use.heldShare(), nowNanos);
+        }
     }
 
     /** Whether the pace, and not a slow worker, explains a long task. */

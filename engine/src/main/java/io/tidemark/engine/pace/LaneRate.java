@@ -19,6 +19,9 @@ final class LaneRate {
     private static final double REPORT_WEIGHT = 0.5;
 
     private static final long REPORT_LIFE_NANOS = Duration.ofMillis(1500).toNanos();
+    /** Bounds the load for the second in which every worker turns to the shared stores at once. */
+    private static final double MOST_OVERSHOOT = 8;
+
     private static final double NEAR_FLOOR = 1.25;
     /** The stall that drove a rate to its floor holds up the next writes too. */
     private static final long AFTERMATH_NANOS = Duration.ofSeconds(1).toNanos();
@@ -29,6 +32,7 @@ final class LaneRate {
     private double floor;
     private long aboveFloorNanos;
     private int tasks;
+    private int tasksOnlyApart;
     private long busyNanos;
     private long stallNanos;
     private double stallWeight;
@@ -59,6 +63,10 @@ final class LaneRate {
             busyNanos = nowNanos;
         }
         tasks = count;
+    }
+
+    void setTasksOnlyApart(int count) {
+        tasksOnlyApart = count;
     }
 
     /** The rates so far were judged by a wrong measure. */
@@ -129,7 +137,7 @@ final class LaneRate {
     }
 
     double ratePerTask() {
-        return rate / Math.max(1, tasks);
+        return rate / Math.max(1, Math.max(tasks - tasksOnlyApart, tasks / MOST_OVERSHOOT));
     }
 
     boolean busySince(long startNanos) {

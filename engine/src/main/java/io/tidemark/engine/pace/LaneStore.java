@@ -13,11 +13,13 @@ import java.util.stream.Collectors;
 /** One lane's way to the stores: at one pace to those that commits use too, and at another to those apart from ingest. */
 public final class LaneStore extends ForwardingStore {
     private static final Duration LATELY = Duration.ofSeconds(1);
+    private static final double NOTABLE_SHARE = 0.1;
 
     private final Scheduler scheduler;
     private final Throttle sharedThrottle;
     private final Throttle apartThrottle;
     private final ObjectStore apart;
+    private volatile long usedSharedNanos;
     private volatile long usedApartNanos;
 
     public LaneStore(ObjectStore store, Scheduler scheduler) {
@@ -31,6 +33,7 @@ public final class LaneStore extends ForwardingStore {
         this.apartThrottle = new Throttle(scheduler);
         this.apart = new PacedStore(store, apartThrottle);
         this.usedApartNanos = scheduler.nanoTime() - LATELY.toNanos();
+        this.usedSharedNanos = usedApartNanos;
     }
 
     /** In {@link Load} a second. */
@@ -39,22 +42,23 @@ public final class LaneStore extends ForwardingStore {
         apartThrottle.setSpacing(apartRate);
     }
 
-    /** The share of the last moments for which a rate was the limit. */
-    public double heldShare() {
-        return Math.max(sharedThrottle.heldShare(), apartThrottle.heldShare());
-    }
-
-    public boolean usedApart() {
-        return scheduler.since(usedApartNanos).compareTo(LATELY) < 0;
+    public StoreUse use() {
+        double sharedHeld = sharedThrottle.heldShare();
+        // A request may wait in the throttle for long after it has chosen its store.
+        return new StoreUse(
+                Math.max(sharedHeld, apartThrottle.heldShare()),
+                lately(usedSharedNanos) || sharedHeld > NOTABLE_SHARE,
+                lately(usedApartNanos));
     }
 
     @Override
     protected ObjectStore holder(String location) {
-        if (!isApartFromIngest(location)) {
-            return inner;
+        if (isApartFromIngest(location)) {
+            usedApartNanos = scheduler.nanoTime();
+            return apart;
         }
-        usedApartNanos = scheduler.nanoTime();
-        return apart;
+        usedSharedNanos = scheduler.nanoTime();
+        return inner;
     }
 
     @Override
@@ -72,5 +76,9 @@ public final class LaneStore extends ForwardingStore {
         Map<Boolean, List<String>> areApart =
                 locations.stream().collect(Collectors.partitioningBy(this::isApartFromIngest));
         areApart.forEach((isApart, some) -> (isApart ? apart : inner).delete(some));
+    }
+
+    private boolean lately(long nanos) {
+        return scheduler.since(nanos).compareTo(LATELY) < 0;
     }
 }

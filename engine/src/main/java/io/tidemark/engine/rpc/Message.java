@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
@@ -33,8 +34,7 @@ public sealed interface Message {
      * @param sequence exposes a poll that was overtaken by a later one
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
-     * @param held for the lanes of those tasks, the share of the last moments for which the pace was the limit
-     * @param usedApart whether any task has just used stores apart from ingest
+     * @param uses for the lanes of those tasks
      * @param url where other workers can ask it for its pieces, if they can
      */
     record Poll(
@@ -42,10 +42,8 @@ public sealed interface Message {
             long sequence,
             int slots,
             Set<Long> running,
-            Map<Lane, Double> held,
-            boolean usedApart,
-            @Nullable String url)
-            implements Message {}
+            Map<Lane, StoreUse> uses,
+            @Nullable String url) implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
 

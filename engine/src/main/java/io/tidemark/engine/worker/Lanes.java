@@ -3,6 +3,7 @@ package io.tidemark.engine.worker;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.pace.LaneStore;
 import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -36,18 +37,14 @@ final class Lanes {
     }
 
     /** For the lanes in which that server has tasks here. */
-    synchronized Map<Lane, Double> heldShares(String server) {
-        Map<Lane, Double> shares = new EnumMap<>(Lane.class);
+    synchronized Map<Lane, StoreUse> uses(String server) {
+        Map<Lane, StoreUse> uses = new EnumMap<>(Lane.class);
         stores.forEach((lane, store) -> {
             if (running.contains(new Running(server, lane))) {
-                shares.put(lane, store.heldShare());
+                uses.put(lane, store.use());
             }
         });
-        return shares;
-    }
-
-    boolean usedApart() {
-        return stores.values().stream().anyMatch(LaneStore::usedApart);
+        return uses;
     }
 
     NodeContext contextOf(Lane lane) {

@@ -82,8 +82,7 @@ final class ServerLink {
                 sequence++,
                 Math.clamp(slots - othersBusy, 1, slots),
                 new TreeSet<>(unreported),
-                lanes.heldShares(url),
-                lanes.usedApart(),
+                lanes.uses(url),
                 urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);

@@ -3,6 +3,7 @@ package io.tidemark.engine.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.pace.Write;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
@@ -108,10 +109,9 @@ class TaskBoardTest {
                 Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
         List<Long> copiesByMinute = new ArrayList<>();
         for (int second = 1; second <= 240; second++) {
-            running.forEach(
-                    (worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of(), false, null))
-                            .tasks()
-                            .forEach(task -> ids.add(task.id())));
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of(), null))
+                    .tasks()
+                    .forEach(task -> ids.add(task.id())));
             pass(Duration.ofSeconds(1));
             if (second % 60 == 30) {
                 copiesByMinute.add(
@@ -150,7 +150,8 @@ class TaskBoardTest {
     private int secondsUntilCopied(Set<Long> running, double heldShare) {
         int seconds = 0;
         for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
-            board.poll(new Message.Poll("busy", sequence++, 10, running, Map.of(Lane.BUILD, heldShare), false, null));
+            board.poll(new Message.Poll(
+                    "busy", sequence++, 10, running, Map.of(Lane.BUILD, new StoreUse(heldShare, true, false)), null));
             pass(Duration.ofSeconds(1));
         }
         return seconds;
@@ -163,7 +164,7 @@ class TaskBoardTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of(), false, null))
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of(), null))
                 .tasks();
     }
 

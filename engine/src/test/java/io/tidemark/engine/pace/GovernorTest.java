@@ -158,7 +158,7 @@ class GovernorTest {
         idle(60, 1);
         assertThat(governor.usefulUpkeepTasks(0, now)).isEqualTo(4);
         assertThat(governor.usefulUpkeepTasks(40, now)).isBetween(41, 50);
-        governor.held(Lane.UPKEEP, 1, now);
+        governor.used(Lane.UPKEEP, new StoreUse(1, true, false), now);
         assertThat(governor.usefulUpkeepTasks(40, now)).isEqualTo(4);
     }
 
@@ -215,6 +215,17 @@ class GovernorTest {
         assertThat(governor.pace(now).apartOf(Lane.BUILD)).isInfinite();
     }
 
+    @Test
+    void theRateGoesToTheTasksThatUseSharedStores() {
+        idle(60, 1);
+        governor.running(0, 64, now);
+        double even = governor.pace(now).build();
+        governor.onlyApart(0, 48);
+        assertThat(governor.pace(now).build()).isEqualTo(4 * even);
+        governor.onlyApart(0, 64);
+        assertThat(governor.pace(now).build()).isEqualTo(8 * even);
+    }
+
     private double p99RiseWith(DoubleUnaryOperator slowdownOfLoad) {
         idle(600, 1);
         double before = takeP99();
@@ -242,7 +253,7 @@ class GovernorTest {
             governor.running(0, SLOTS, now);
             double allowed = governor.pace(now).build() * SLOTS;
             double used = Math.min(DEMAND, allowed);
-            governor.held(Lane.BUILD, used / allowed, now);
+            governor.used(Lane.BUILD, new StoreUse(used / allowed, true, false), now);
             write(slowdownOfLoad.applyAsDouble(used));
             sum += used;
         }
@@ -255,7 +266,7 @@ class GovernorTest {
         int writes = 0;
         for (long end = now + seconds * 1000 * MILLI; now < end; writes++) {
             governor.running(0, SLOTS, now);
-            governor.usedApart(now);
+            governor.used(Lane.BUILD, new StoreUse(0, false, true), now);
             double used = Math.min(DEMAND, governor.pace(now).apartOf(Lane.BUILD) * SLOTS);
             write(slowdownOfLoad.applyAsDouble(used));
             sum += used;

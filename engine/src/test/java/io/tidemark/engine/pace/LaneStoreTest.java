@@ -31,13 +31,14 @@ class LaneStoreTest {
     }
 
     @Test
-    void tellsOfRecentUseOfStoresApart() {
+    void tellsWhichStoresItHasJustUsed() {
         store.stat("shared/x");
-        assertThat(store.usedApart()).isFalse();
+        assertThat(store.use()).isEqualTo(new StoreUse(0, true, false));
         store.stat("apart/x");
-        assertThat(store.usedApart()).isTrue();
+        assertThat(store.use()).isEqualTo(new StoreUse(0, true, true));
         clock.sleep(Duration.ofSeconds(2));
-        assertThat(store.usedApart()).isFalse();
+        store.stat("apart/x");
+        assertThat(store.use().onlyApart()).isTrue();
     }
 
     @Test
