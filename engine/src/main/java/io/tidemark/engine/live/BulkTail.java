@@ -8,9 +8,10 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.TailIndex;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** A stretch of the tail, loaded for checking whole files. The tasks that a worker gets of one job share it. */
-public record BulkTail(TailIndex index, KeySource keys) {
+public record BulkTail(TailIndex index, LongPredicate repeats, KeySource keys) {
     /** Commits are immutable and a stretch has consecutive ones, so these name them all. */
     private record Stretch(PartKeys first, PartKeys last) {}
 
@@ -27,12 +28,15 @@ public record BulkTail(TailIndex index, KeySource keys) {
                         new Stretch(groups.getFirst().first(), last),
                         PackedKeys.bytesOf(groups),
                         budgetBytes -> load(readers, groups, budgetBytes),
-                        tail -> work.apply(new Liveness(readers, keyColumns, tail.index, tail.keys, last.instant())));
+                        tail -> work.apply(new Liveness(
+                                readers, keyColumns, tail.index, tail.repeats, tail.keys, last.instant())));
     }
 
     private static BulkTail load(Readers readers, List<KeyGroup> groups, long budgetBytes) {
+        TailIndex index = readers.tailLoader().load(groups);
         return new BulkTail(
-                readers.tailLoader().load(groups).withFilter(),
+                index.withFilter(),
+                index.repeats(),
                 new PackedKeys(groups, budgetBytes, readers.keySets(), readers.scheduler()));
     }
 }

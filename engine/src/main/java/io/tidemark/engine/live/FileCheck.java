@@ -1,5 +1,7 @@
 package io.tidemark.engine.live;
 
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.tail.TailEntry;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** Rows of one file, checked against the tail. See {@link Liveness}. */
 public final class FileCheck {
@@ -18,6 +21,7 @@ public final class FileCheck {
     private final WriteOrder settled;
     private final List<TailHit> hits = new ArrayList<>();
     private int[] hitPositions = new int[0];
+    private int nextPosition;
     private DeletionVector superseded = DeletionVector.EMPTY;
 
     FileCheck(DataFile file, TailSearch search) {
@@ -39,6 +43,26 @@ public final class FileCheck {
             hitPositions[hits.size()] = position;
             hits.add(hit);
         }
+    }
+
+    /**
+     * Gives the keys of the file's next rows, of which only those count whose hash passes the filter. Each probe of that
+     * misses the processor's caches, and in a short loop with no branch the misses overlap.
+     */
+    void offerNext(KeyBatch keys, LongPredicate filter) {
+        int[] offsets = keys.offsets();
+        long[] hashes = new long[keys.count()];
+        Arrays.setAll(hashes, i -> KeyHash.of(keys.bytes(), offsets[i], offsets[i + 1]));
+        int[] passed = new int[hashes.length];
+        int count = 0;
+        for (int i = 0; i < hashes.length; i++) {
+            passed[count] = i;
+            count += filter.test(hashes[i]) ? 1 : 0;
+        }
+        for (int i : Arrays.copyOf(passed, count)) {
+            offer(nextPosition + i, keys.bytes(), offsets[i], offsets[i + 1]);
+        }
+        nextPosition += keys.count();
     }
 
     /** The offered rows that a write supersedes, as of the last {@link Liveness#confirm}. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.live;
 
+import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySource;
@@ -10,6 +11,8 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -26,19 +29,27 @@ public final class Liveness {
     private final Readers readers;
     private final List<Column> keyColumns;
     private final TailIndex tail;
+    private final LongPredicate repeats;
     private final KeySource keys;
     private final TailSearch search;
     private final long lastWrite;
 
     /** {@code lastWrite} is the last commit of the tail that counts, or 0 if none does. */
     public Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, long lastWrite) {
-        this(readers, keyColumns, tail, readers.keySets(), lastWrite);
+        this(readers, keyColumns, tail, _ -> true, readers.keySets(), lastWrite);
     }
 
-    Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, KeySource keys, long lastWrite) {
+    Liveness(
+            Readers readers,
+            List<Column> keyColumns,
+            TailIndex tail,
+            LongPredicate repeats,
+            KeySource keys,
+            long lastWrite) {
         this.readers = readers;
         this.keyColumns = keyColumns;
         this.tail = tail;
+        this.repeats = repeats;
         this.keys = keys;
         this.search = new TailSearch(tail, lastWrite, keys, readers.scheduler());
         this.lastWrite = lastWrite;
@@ -46,7 +57,9 @@ public final class Liveness {
 
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
-        return rows > tail.keys() / 8 ? new Liveness(readers, keyColumns, tail.withFilter(), keys, lastWrite) : this;
+        return rows > tail.keys() / 8
+                ? new Liveness(readers, keyColumns, tail.withFilter(), repeats, keys, lastWrite)
+                : this;
     }
 
     public TailSearch search() {
@@ -142,17 +155,22 @@ public final class Liveness {
 
     private FileCheck checkAllRows(DataFile file) {
         FileCheck check = check(file);
-        Readers.KeyVisitor offer = (position, bytes, start, end) -> {
-            check.offer(position, bytes, start, end);
+        // A file of a commit in the tail has exactly the keys of its part, in the same order. So the tail has each
+        // row's
+        // own write, and only a second one can supersede it.
+        if (unsettled(file)
+                && !keys.replay(file.addedAt(), file.part(), offerTo(check, repeats), readers.scheduler())) {
+            readers.parquet().open(file.source()).readKeys(keyColumns, offerTo(check, tail::mayContain));
+        }
+        return check;
+    }
+
+    private Consumer<KeyBatch> offerTo(FileCheck check, LongPredicate hashes) {
+        return batch -> {
+            check.offerNext(batch, hashes);
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirm(List.of(check));
             }
         };
-        // A file of a commit in the tail has exactly the keys of its part, in the same order.
-        if (unsettled(file)
-                && !keys.replay(file.addedAt(), file.part(), Readers.numbering(offer), readers.scheduler())) {
-            readers.forEachKey(file, keyColumns, offer);
-        }
-        return check;
     }
 }

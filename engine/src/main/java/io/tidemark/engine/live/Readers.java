@@ -3,7 +3,6 @@ package io.tidemark.engine.live;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
@@ -17,7 +16,6 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
@@ -61,18 +59,13 @@ public record Readers(
     }
 
     public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
-        parquet.open(file.source()).readKeys(columns, numbering(visitor));
-    }
-
-    /** Takes the batches of one file, in order. */
-    static Consumer<KeyBatch> numbering(KeyVisitor visitor) {
         int[] rowsBefore = {0};
-        return keys -> {
+        parquet.open(file.source()).readKeys(columns, keys -> {
             for (int i = 0; i < keys.count(); i++) {
                 visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
             }
             rowsBefore[0] += keys.count();
-        };
+        });
     }
 
     public TailLoader tailLoader() {

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /** Turns commits' keys into deletion vectors. */
 public final class Settler {
-    /** A longer tail takes several passes, so that a worker holds about 350 MB of hashes at a time. */
+    /** A longer tail takes several passes, so that a worker holds about 390 MB of hashes at a time. */
     private static final long MAX_KEYS_PER_PASS = 32L << 20;
 
     private final NodeContext context;

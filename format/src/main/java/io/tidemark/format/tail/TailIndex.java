@@ -2,6 +2,7 @@ package io.tidemark.format.tail;
 
 import io.tidemark.format.key.HashFilter;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,16 @@ public final class TailIndex {
             return this;
         }
         HashFilter all = TailSegment.newFilter(keys());
-        segments.forEach(segment -> segment.addTo(all));
+        segments.forEach(segment -> segment.forEachHash(all::add));
         return new TailIndex(segments, all);
+    }
+
+    /** A filter of a byte a key, which passes every hash that has several writes here, and few others. */
+    public LongPredicate repeats() {
+        HashFilter seen = TailSegment.newFilter(keys());
+        HashFilter again = TailSegment.newFilter(keys() / 2);
+        segments.forEach(segment -> segment.forEachHash(hash -> (seen.mayContain(hash) ? again : seen).add(hash)));
+        return hash -> again.mayContain(TailSegment.keptBits(hash));
     }
 
     public boolean mayContain(long hash) {

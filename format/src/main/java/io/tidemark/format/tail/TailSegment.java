@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +122,10 @@ final class TailSegment {
         return through > 0 ? write(prefix, entries.floor(prefix + through - 1)) : null;
     }
 
-    void addTo(HashFilter filter) {
+    /** Gives the {@link #keptBits} of each write's hash, ascending. */
+    void forEachHash(LongConsumer consumer) {
         for (long entry : entries.toArray()) {
-            filter.add(entry >>> ORDINAL_BITS);
+            consumer.accept(entry >>> ORDINAL_BITS);
         }
     }
 

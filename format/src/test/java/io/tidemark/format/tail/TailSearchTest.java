@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -243,6 +244,26 @@ class TailSearchTest {
                 check(loader.load(groups), new PackedKeys(groups, 0, keySets, scheduler), "a", WriteOrder.endOf(0), 2);
             }
         }
+    }
+
+    @Test
+    void theFilterOfRepeatsPassesEveryKeyThatWasWrittenTwiceAndFewOthers() {
+        Random random = new Random(1);
+        for (long instant = 1; instant <= 20; instant++) {
+            write(
+                    instant,
+                    0,
+                    random.ints(500, 0, 20_000).mapToObj(i -> "key-" + i).toList());
+        }
+
+        LongPredicate repeats = loader.load(between(0, 20)).repeats();
+
+        List<String> passed = model.keySet().stream()
+                .filter(key -> repeats.test(KeyHash.of(key.getBytes(UTF_8))))
+                .toList();
+        List<String> repeated =
+                model.keySet().stream().filter(key -> model.get(key).size() > 1).toList();
+        assertThat(passed).containsAll(repeated).hasSizeLessThan(repeated.size() + model.size() / 50);
     }
 
     private RollingTail rolling(long heapKeys, Scratch scratch) {
