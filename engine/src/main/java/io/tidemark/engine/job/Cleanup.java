@@ -8,8 +8,11 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** First moves the horizon on the timeline, then deletes the objects that nothing names any more. */
@@ -46,13 +49,13 @@ final class Cleanup {
 
     void expire(Retention retention, long furthestHorizon, Effort effort) {
         TableState state = term.state();
-        long now = term.scheduler().nowMillis();
         long oldEnough =
-                state.lastStampedBy(now - retention.instantSeconds() * 1000).orElse(0);
+                lastDurableFor(retention.instantSeconds(), state::lastStampedBy).orElse(0L);
         // A horizon is always an event, so that a read by time finds one.
         Long event = state.history().floorKey(Math.min(oldEnough, furthestHorizon));
         long horizon = event == null ? state.horizon() : event;
-        long voidBefore = state.ledger().voidableAt(now - retention.requestSeconds() * 1000);
+        long voidBefore = lastDurableFor(retention.requestSeconds(), state.ledger()::lastMarkBy)
+                .orElse(state.ledger().voidBefore());
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= horizon)
                 .map(DataFile::id)
@@ -67,6 +70,20 @@ final class Cleanup {
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
         }
+    }
+
+    /**
+     * Until its put has landed, the instant before it is still the latest, and writers begin on that one. A batch is
+     * stamped before its own put, but after those of all earlier batches.
+     */
+    private Optional<Long> lastDurableFor(long seconds, LongFunction<Optional<Stamp>> lastStampedBy) {
+        long limit = term.scheduler().nowMillis() - seconds * 1000;
+        return lastStampedBy
+                .apply(limit)
+                .flatMap(last -> seconds == 0 || term.sequencer().durableBy(last) <= limit
+                        ? Optional.of(last)
+                        : lastStampedBy.apply(last.timeMillis() - 1))
+                .map(Stamp::instant);
     }
 
     private void voidAbandoned(List<String> incoming, Retention retention, Effort effort) {

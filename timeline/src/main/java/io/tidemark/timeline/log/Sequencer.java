@@ -8,6 +8,7 @@ import io.tidemark.timeline.change.Draft;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.Verdict;
+import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,17 +56,22 @@ public final class Sequencer implements AutoCloseable {
 
     private final Timeline timeline;
     private final Scheduler scheduler;
+    private final long inheritedInstant;
+    private final long startMillis;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
     private volatile Head head;
+    private volatile long longestWriteMillis;
     private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
 
     private Sequencer(Timeline timeline, Scheduler scheduler, Head head) {
         this.timeline = timeline;
         this.scheduler = scheduler;
         this.head = head;
+        this.inheritedInstant = head.state().instant();
+        this.startMillis = scheduler.nowMillis();
     }
 
     /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
@@ -91,6 +97,11 @@ public final class Sequencer implements AutoCloseable {
     public Duration stalledFor() {
         OptionalLong since = writingSinceNanos;
         return since.isPresent() ? scheduler.since(since.getAsLong()) : Duration.ZERO;
+    }
+
+    /** A time by which an instant of {@link #state} had become durable. */
+    public long durableBy(Stamp stamp) {
+        return stamp.instant() <= inheritedInstant ? startMillis : stamp.timeMillis() + longestWriteMillis;
     }
 
     /**
@@ -215,6 +226,7 @@ public final class Sequencer implements AutoCloseable {
         if (!won || !persistently(() -> Optional.of(log.trusts(slot)))) {
             return false;
         }
+        longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
         head = new Head(slot, batch.token(), after);
         timeline.advance(head);
         return true;

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.UploadName;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.pcollections.TreePMap;
 
@@ -78,13 +78,11 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis)) : this;
     }
 
-    /** The highest {@code voidBefore} that spares every upload begun after the given time. */
-    public long voidableAt(long timeMillis) {
+    public Optional<Stamp> lastMarkBy(long timeMillis) {
         return marks.descendingMap().entrySet().stream()
                 .filter(mark -> mark.getValue() <= timeMillis)
-                .mapToLong(Map.Entry::getKey)
-                .findFirst()
-                .orElse(voidBefore);
+                .map(mark -> new Stamp(mark.getKey(), mark.getValue()))
+                .findFirst();
     }
 
     public Ledger voidedBefore(long instant) {

@@ -160,20 +160,26 @@ public record TableState(
 
     /** The instant of the last event at or before a time. */
     public OptionalLong instantAt(long timeMillis) {
-        return lastEvent(event -> event.timeMillis() <= timeMillis);
+        return lastEvent(event -> event.timeMillis() <= timeMillis).stream()
+                .mapToLong(Event::instant)
+                .findFirst();
     }
 
     /** The last event that its own sequencer stamped at or before a time, so one clock far ahead cannot hold up cleanup. */
-    public OptionalLong lastStampedBy(long timeMillis) {
-        return lastEvent(event -> event.timeMillis() - event.behindMillis() <= timeMillis);
+    public Optional<Stamp> lastStampedBy(long timeMillis) {
+        return lastEvent(event -> stampOf(event).timeMillis() <= timeMillis).map(TableState::stampOf);
     }
 
-    private OptionalLong lastEvent(Predicate<Event> wanted) {
+    private static Stamp stampOf(Event event) {
+        return new Stamp(event.instant(), event.timeMillis() - event.behindMillis());
+    }
+
+    private Optional<Event> lastEvent(Predicate<Event> wanted) {
         for (Event event : history.descendingMap().values()) {
             if (wanted.test(event)) {
-                return OptionalLong.of(event.instant());
+                return Optional.of(event);
             }
         }
-        return OptionalLong.empty();
+        return Optional.empty();
     }
 }

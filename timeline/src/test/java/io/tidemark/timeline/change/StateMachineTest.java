@@ -15,6 +15,7 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
@@ -157,7 +158,7 @@ class StateMachineTest {
         assertThat(state.instantAt(30)).hasValue(2);
         assertThat(state.instantAt(50)).hasValue(4);
         assertThat(state.history().values()).extracting(Event::timeMillis).containsExactly(0L, 10L, 50L, 50L);
-        assertThat(state.lastStampedBy(30)).hasValue(4);
+        assertThat(state.lastStampedBy(30)).hasValue(new Stamp(4, 20));
 
         state = StateMachine.apply(state, new Cleaned(4, 0, List.of(), List.of()), 30);
         state = StateMachine.apply(state, commit("still behind"), 40);
