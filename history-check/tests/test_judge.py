@@ -191,6 +191,15 @@ class JudgeTest(unittest.TestCase):
             sample.add(f"stats {total}", "stats", {}, {"name": "w", "pid": pid, "bytes_from_peers": total})
         self.assertEqual({"w": 10}, sample.verdict().figures["bytes_from_peers"])
 
+    def test_the_retention_runs_from_when_an_instant_was_last_the_latest(self) -> None:
+        sample = Sample()
+        sample.calls["create"].request["retain_seconds"] = sample.calls["expired"].end - sample.calls["unknown"].start
+        self.assert_passes(sample)
+        sample.calls["second"].end = sample.calls["repeat"].end = sample.calls["refused"].end
+        sample.calls["reused part"].kind = "table"
+        sample.doctor("reused part", table(3))
+        self.assertEqual([Promise.RETENTION], list(sample.verdict().violations))
+
     def test_times_may_be_off_only_as_far_as_a_fault_moved_a_clock(self) -> None:
         for clock_seconds, passes in (2, False), (3, True):
             sample = Sample()

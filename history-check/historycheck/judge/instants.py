@@ -11,9 +11,7 @@ from .verdict import Promise, Verdict
 
 
 def judge_freshness(calls: list[Call], seen: HighWater, timeline: Timeline, verdict: Verdict) -> None:
-    for call in calls:
-        if not call.ok or call.kind not in ("scan", "lookup", "table") or "after" in call.request:
-            continue
+    for call in filter(_is_a_read, calls):
         instant = call.reply["instant"]
         if call.reads_the_past:
             lowest, highest = timeline.meant_by(call.request)
@@ -32,10 +30,11 @@ def judge_retention(
     horizon = HighWater(
         (call.reply["oldest_instant"], call) for call in calls if call.ok and "oldest_instant" in call.reply
     )
-    # An instant cannot have been replaced before any commit up to the next instant was sent.
-    sent = sorted((call.reply["instant"], commit.first.start) for commit in commits if (call := commit.acknowledgement))
-    instants = [instant for instant, _ in sent]
-    replaced_after = [0.0, *accumulate((start for _, start in sent), max)]
+    # An instant was not replaced before the next one's commit was sent, nor before a read that found it the latest.
+    stood = [(call.reply["instant"] - 1, commit.first.start) for commit in commits if (call := commit.acknowledgement)]
+    stood += [(call.reply["instant"], call.start) for call in calls if _is_a_read(call) and not call.reads_the_past]
+    instants = sorted(instant for instant, _ in stood)
+    replaced_after = [0.0, *accumulate((start for _, start in sorted(stood)), max)]
     for call in calls:
         if call.kind not in ("scan", "lookup") or not call.reads_the_past:
             continue
@@ -46,5 +45,10 @@ def judge_retention(
                 Promise.RETENTION, at >= oldest, call, "read", at, "after", witness, "gave the oldest as", oldest
             )
         elif call.error == "expired":
-            age = call.end - replaced_after[bisect_right(instants, at + 1)]
+            age = call.end - replaced_after[bisect_right(instants, at)]
             verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {at} within {age:.1f} s")
+
+
+def _is_a_read(call: Call) -> bool:
+    """A later page has the instant of the first."""
+    return call.ok and call.kind in ("scan", "lookup", "table") and "after" not in call.request
