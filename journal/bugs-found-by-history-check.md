@@ -13,11 +13,12 @@ It has found no lost or doubled commit, and no row that was wrong for the instan
 | --- | --- | --- |
 | `at_time` read the wrong instant when servers' clocks differed | With `clock-jump`, the timeline's times ran backwards after a takeover. One past time meant instant 717 and later 1299, and the second page of such a lookup got `invalid`. A clock 3 s off was enough. | The first fix took the running maximum when reading. The same seed then showed that a server restarted from a checkpoint had lost that maximum, so servers disagreed. `d8c58ce` stamps it into the event. |
 | A repeated `add column` was `refused` though the column was added | The first request timed out on a silent store. Its repeat raced it, and got `The table's columns changed meanwhile`. Seen in each of the first two runs that added columns. | Not seen in any run since `60e816e`. 90 racing repeats all got 200. |
-| A dropped index could come back | Found by reading. A client that creates an index and drops it at once then made it happen, with a request that had timed out. | `60e816e` voids late copies that carry `Tidemark-Seen`. Without the header it is still possible, and the check counts it as `late_creations`. |
+| A dropped index could come back | Found by reading. A client that creates an index and drops it at once then made it happen, with a request that had timed out. | `60e816e` voids late copies that carry `Tidemark-Seen`. Without the header, five came back in 207 faults at `37745cd`. Since `d005332` a server drops a request whose client has gone, so the check allows it only after a fault that delayed the client's packets, and counts it as `late_creations`. |
 | A stopping server answered `internal` | One lookup, 2.1 s after SIGTERM: `Cannot take the request: EofException`. | `11f19b3` answers 503. |
 | `clean` was answered `not_found` | Once in each of the two runs on separate machines: 404, `The index planned at instant 14606 has been dropped`. The table was there. Probably the round was working on an index that was dropped meanwhile. | `c665d3a` lets the round go on when a run or its index has gone. `ServerTest` drops an index under a cleanup. |
 | A drop that worked was answered `not_found` | One `DELETE` of a table, sent once through a follower 0.3 s before the sequencer froze, dropped it and got 404. The follower's repeat of the forwarded command found no table. It was seen once in about 700 faults, and 120 aimed requests did not repeat it. | `0687f2e` answers such a repeat with success. No run is known to have hit that window since. The judge now also checks the first reply to an index's creation and drop. |
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
+| A stalled put shortened the retention and a part's life | At `1f1bc79`, once in 59 faults, a part got `expired` 10.7 s after its upload began, with `request_seconds` at 12. The store had been silent for 3 s. The batch that replaced the part's instant was dated before its put hung, and the 12 s ran from that date. Holding one put for 5 s repeated it at the first try, and showed that instants expired early too. The judge had missed that, as it counted from when the next commit was sent. | `057445f` counts from when the next instant became durable, and the held put no longer shows either. The judge now counts from the last read that found the instant to be the latest. |
 | A locked step can take over a second | `lock_ms` reached 4.6 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |
 
 ## A false alarm
@@ -37,13 +38,12 @@ The first three runs had three servers of 4 cores, and were stopped once they ha
 | `7cb6c73`, heaps that grow | Lookups took 50 s before any fault. Servers and client had a load of 200 to 370, the servers half of it in the kernel. These virtual machines touch fresh memory at about 300 MB/s. | Heaps are touched at start in the later runs. The load was then carried until the faults began. |
 | `7cb6c73` | A restarted server said that it was ready, but answered no lookup for 50 s. After five faults nothing was answered, and the cluster was still down six minutes after the last. Each server had over 20,000 threads, on one of them 3,000 loading the tail. | When settling overtook a slow cold load, every waiting lookup loaded the whole tail by itself. `0e585b8` makes such a reader take a fresh state, bounds the load's reads, and answers 503 meanwhile. |
 | `21e85b0` | About 6,000 threads. With one server cold and one frozen, the third had all the load. Busy sequencers missed pings, so the table changed hands every 5 to 10 s with no fault, and commits stalled for over 5 s. | `aa85c5a` waits 8 s for a sequencer whose log still grows. This size was not run again. |
-| `37745cd`, four servers of 8 cores | Commits resumed within 2.1 s each time. Settling fell behind, and lookups grew slow. | Open: see [the results](../docs/promises.md#failover-at-peak-load). Probably a round that takes longer than the 20 s between takeovers starts again each time. That was not isolated. |
-| `be73a98`, the same sizes on other machines | Slow from the start. The check's first scan timed out for a minute, so no fault was made. No server logged an error. | Open. The run was meant to show what the ten unlisted faults of the one before were. |
+| `37745cd`, four servers of 8 cores | In 24 faults commits resumed within 2.1 s, but lookups paused for over 1 s eleven times, and at worst for 1.87 s. The run ended with 246 million unsettled keys, and key lookups took 3.8 s at p99. The benchmark counted 20 faults in 112,089 answers and listed ten, all lookups cut short. What the others were is not known. | Each takeover began the round of settling again. `a243169` resumes it, and packs the keys. |
+| `be73a98`, the same sizes on other machines | Slow from the start. The check's first scan timed out for a minute, so no fault was made. No server logged an error. | The cause was not found. The run was meant to show what the ten unlisted faults of the one before were. |
 
 The check had a fault of its own. On one large machine its loop of builds filled 70 GB in 450 s, because dropped indexes waited for
-the cleanup of each minute. It now cleans every 10 s. One weakness is left: the benchmark counts a streamed lookup that a kill cuts
-short as a fault, which is the documented behaviour, so a run with kills can fail on that alone. It also listed only
-its first ten faults, so that such errors could hide a wrong answer. `6cf83c1` lists wrong answers apart.
+the cleanup of each minute. It now cleans every 10 s. The benchmark listed only its first ten faults, so lookups that a kill had cut short
+could hide a wrong answer. `6cf83c1` lists wrong answers apart, and since `2f87d93` the client resumes such a lookup.
 
 ## Does it have teeth?
 
@@ -64,4 +64,5 @@ its first ten faults, so that such errors could hide a wrong answer. `6cf83c1` l
 | Power cuts on one machine | SIGKILL; or shut down an ext4 image without flushing | The image. SIGKILL keeps the page cache, so it tests no fsync. |
 | Judging `at_time` | Against the checker's clock; or against the times on the servers' own timeline | The timeline, which is itself checked against real time. That is exact, and stays so when clocks are wrong. |
 | Harming the sequencer on another machine | A command that the checker runs, such as ssh; or a wrapper that harms its own server on a wall-clock schedule | The wrapper. It needs no access between machines, and a fault's start is known without a round trip. |
+| Whether workers really read from each other | Larger tables; or small tasks, and a look at the workers' totals | Small tasks. Large tables would make every scan, and so the record, large. In 200 s with only workers harmed, each of four read 129 to 201 KB from its peers, and 26 of 51 finished builds had had a worker killed, frozen or cut off after their first piece. |
 | How many faults at once | Two or three | Two. With three, on a busy machine, 73% of all calls got no reply or 503, and a cluster that is down gives no answers to judge. |
