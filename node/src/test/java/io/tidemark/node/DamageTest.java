@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -100,7 +101,7 @@ class DamageTest {
                 harm.apply(cluster.store().resolve(object), original.resolve(sibling.orElse(object)));
                 Api table = cluster.start("server").table("t");
                 for (int i = 0; i < QUESTIONS.size(); i++) {
-                    Api.Reply reply = QUESTIONS.get(i).apply(table);
+                    Api.Reply reply = firstUncut(QUESTIONS.get(i), table);
                     if (reply.status() == 200) {
                         assertThat(sorted(reply)).as("%s %s", harm, object).isEqualTo(rightAnswers.get(i));
                     } else {
@@ -189,6 +190,13 @@ class DamageTest {
     private static String kind(Path object) {
         String extension = object.getFileName().toString().replaceFirst("^[^.]*\\.?", "");
         return (object.getParent().getFileName() + " " + extension).strip();
+    }
+
+    /** A slow lookup has sent rows by the time that it meets the damage, and can then only cut its reply. */
+    private static Api.Reply firstUncut(Function<Api, Api.Reply> question, Api table) {
+        return Api.eventually()
+                .ignoreException(UncheckedIOException.class)
+                .until(() -> question.apply(table), Objects::nonNull);
     }
 
     private static TestCluster copy(Path dir) throws IOException {
