@@ -16,8 +16,7 @@ class SuccessionTest {
     @Test
     void aSequencerThatMissesPingsButStillWritesIsReplacedLater() {
         Story.tell(Story.TAGGED, story -> {
-            story.write(Story.row(0, "a"));
-            story.client.process().sleep(Duration.ofSeconds(2));
+            begin(story);
             Machine busy = story.cluster.sequencer();
             Machine other =
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(busy));
@@ -35,8 +34,7 @@ class SuccessionTest {
     @Test
     void aSequencerThatAnswersLateAndStillWritesIsKept() {
         Story.tell(Story.TAGGED, story -> {
-            story.write(Story.row(0, "a"));
-            story.client.process().sleep(Duration.ofSeconds(2));
+            begin(story);
             Machine busy = story.cluster.sequencer();
             Leader before = story.state().leader();
             story.client.through(busy);
@@ -58,6 +56,13 @@ class SuccessionTest {
 
             assertThat(story.state().leader()).isEqualTo(before);
         });
+    }
+
+    /** A server that nobody asks hears of a new table only after up to 10 s, and watches its sequencer from then on. */
+    private static void begin(Story story) {
+        story.write(Story.row(0, "a"));
+        story.cluster.servers().forEach(server -> story.client.through(server).table());
+        story.client.process().sleep(Duration.ofSeconds(2));
     }
 
     private static void writeFor(Story story, Duration time) {
