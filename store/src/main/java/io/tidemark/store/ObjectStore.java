@@ -49,6 +49,11 @@ public interface ObjectStore extends AutoCloseable {
         return 128;
     }
 
+    /** Whether a read is quicker than a call to another node. */
+    default boolean isNear() {
+        return false;
+    }
+
     /** Reads of less than this cost more for the request than for the bytes. */
     default int worthwhileReadBytes() {
         return 1 << 20;

@@ -107,7 +107,7 @@ final class CommitLoader {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
-        PartLoader loader = new PartLoader(node.store(), scheduler, node.parquet());
+        PartLoader loader = new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep);
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
         List<ParquetSource> sources =
@@ -160,7 +160,9 @@ final class CommitLoader {
         byte[] bytes = keys.finish();
         String location = newLocation("keys");
         node.store().put(location, bytes);
-        return new KeysRef(new Slice(location, 0, bytes.length), keys.count());
+        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
+        leader.hashes().keep(stored, bytes);
+        return stored;
     }
 
     private Part withEntries(Part part, List<IndexSpec> indexes) {

@@ -4,6 +4,7 @@ import io.tidemark.engine.job.IndexJobs;
 import io.tidemark.engine.job.ReadPins;
 import io.tidemark.engine.job.TableJobs;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
 
@@ -11,15 +12,16 @@ import io.tidemark.timeline.log.Timeline;
 public record Leadership(
         Term term,
         ImportPolicy imports,
+        KeptHashes hashes,
         IndexJobs indexes,
         TableJobs jobs,
         ReadPins readPins,
         AlterationGate alterations) {
-    public static Leadership begin(Term term, Timeline timeline, ImportPolicy imports) {
+    public static Leadership begin(Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes) {
         IndexJobs indexes = new IndexJobs(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes);
         indexes.startMissing();
         jobs.start();
-        return new Leadership(term, imports, indexes, jobs, new ReadPins(term), new AlterationGate(term));
+        return new Leadership(term, imports, hashes, indexes, jobs, new ReadPins(term), new AlterationGate(term));
     }
 }

@@ -51,7 +51,7 @@ public final class TableReader {
         this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = source;
         this.recovery = new Recovery(source);
-        this.tailLoader = readers.tailLoader();
+        this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
         this.tail = new RollingTail(
                 tailLoader,
                 new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),

@@ -1,5 +1,6 @@
 package io.tidemark.engine.read;
 
+import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ public interface TableSource {
     /** The newest state that is at hand, which may lack commits. */
     default TableState known() {
         return fresh();
+    }
+
+    default FreshHashes freshHashes() {
+        return FreshHashes.NONE;
     }
 
     /** Asks for the run to be discarded, so that its files are indexed again. */

@@ -6,6 +6,7 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(Message.Forward.class),
     @JsonSubTypes.Type(Message.Ping.class),
+    @JsonSubTypes.Type(Message.AskHashes.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class)
 })
@@ -27,6 +29,11 @@ public sealed interface Message {
 
     /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
     record Ping(String tableId) implements Message {}
+
+    /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
+    record AskHashes(List<KeysRef> keySets) implements Message {}
+
+    record Hashes(List<byte[]> sections) {}
 
     /**
      * A worker's heartbeat and request for tasks. The reply is {@link Assignments}.

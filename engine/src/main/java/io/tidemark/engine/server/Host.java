@@ -3,6 +3,7 @@ package io.tidemark.engine.server;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 
@@ -12,6 +13,7 @@ record Host(
         String url,
         ImportPolicy imports,
         Scratch scratch,
+        KeptHashes hashes,
         TaskBoard board,
         Lifetime lifetime,
         Candidacy candidacy) {}

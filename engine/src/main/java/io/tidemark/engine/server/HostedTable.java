@@ -16,6 +16,7 @@ import io.tidemark.engine.read.Surveyors;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.read.TableSource;
 import io.tidemark.engine.rpc.Message;
+import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -106,6 +107,11 @@ final class HostedTable implements TableSource {
     @Override
     public TableState known() {
         return timeline.known().state();
+    }
+
+    @Override
+    public FreshHashes freshHashes() {
+        return new SequencersHashes(host, timeline);
     }
 
     @Override

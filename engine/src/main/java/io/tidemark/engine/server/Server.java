@@ -11,6 +11,7 @@ import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.rpc.ServerDirectory;
+import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Catalog;
@@ -52,6 +53,7 @@ public final class Server implements AutoCloseable {
                 url,
                 imports,
                 scratch,
+                new KeptHashes(),
                 new TaskBoard(node.scheduler()),
                 new Lifetime(node.scheduler()),
                 new Candidacy());
@@ -223,6 +225,7 @@ public final class Server implements AutoCloseable {
                 tables.alreadyHosted(forward.tableId()).executeHere(Smile.read(forward.command(), Command.class));
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).succession().vouch();
+            case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
                 host.board().report(report);

@@ -174,7 +174,8 @@ final class Succession {
         leadership = Leadership.begin(
                 new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
                 timeline,
-                host.imports());
+                host.imports(),
+                host.hashes());
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();

@@ -56,6 +56,7 @@ class UpkeepTest {
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final List<Worker> workers = new ArrayList<>();
     private final Queue<String> reads = new ConcurrentLinkedQueue<>();
+    private final Queue<Slice> readStarts = new ConcurrentLinkedQueue<>();
     private final Map<String, CompletableFuture<?>> heldBack = new ConcurrentHashMap<>();
     private final Map<Long, Long> model = new HashMap<>();
     private final Random random = new Random(1);
@@ -81,6 +82,30 @@ class UpkeepTest {
                 .hasSize(2 * 40)
                 .doesNotHaveDuplicates();
         assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void aFollowerGetsNewCommitsHashesFromTheSequencerOrElseFromTheStore() {
+        Server first = startWithCommits(1, Retention.DEFAULT);
+        Server second = startServer("second");
+        Slice keys = keysOf(first, first.table("t").tail().commits().lastKey());
+        assertThat(scan(second)).isEqualTo(model);
+        assertThat(readStarts).doesNotContain(keys.slice(0, 0));
+
+        keys = keysOf(first, write(first));
+        reachable.remove("first").close();
+        assertThat(scan(second)).isEqualTo(model);
+        assertThat(readStarts).contains(keys.slice(0, 0));
+    }
+
+    private static Slice keysOf(Server server, long instant) {
+        return server.table("t")
+                .tail()
+                .commits()
+                .get(instant)
+                .parts()
+                .getFirst()
+                .slice();
     }
 
     @Test
@@ -228,6 +253,7 @@ class UpkeepTest {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
                 reads.add(slice.location());
+                readStarts.add(slice.slice(0, 0));
                 Optional.ofNullable(heldBack.get(slice.location())).ifPresent(scheduler::await);
                 super.read(slice, etag, target, targetOffset);
             }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a token into a part, from stored bytes alone. */
@@ -23,8 +24,16 @@ public final class PartLoader {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
+    private final BiConsumer<KeysRef, byte[]> keySets;
 
     public PartLoader(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
+        this(store, scheduler, parquet, (keys, bytes) -> {});
+    }
+
+    /** @param keySets is shown the bytes of each part's key set */
+    public PartLoader(
+            ObjectStore store, Scheduler scheduler, ParquetFiles parquet, BiConsumer<KeysRef, byte[]> keySets) {
+        this.keySets = keySets;
         this.store = store;
         this.scheduler = scheduler;
         this.parquet = parquet;
@@ -44,7 +53,12 @@ public final class PartLoader {
                 throw ErrorCode.INVALID.error("Invalid part '" + token + "': it does not match the stored upload");
             }
             ParquetSource data = footer == null ? null : confirmed(scheduler.await(footer), sidecar);
-            return describe(table, token.sidecarLocation(), sidecar, data);
+            Part part = describe(table, token.sidecarLocation(), sidecar, data);
+            if (part.keys() != null) {
+                keySets.accept(
+                        part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
+            }
+            return part;
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(
                     "Cannot commit part '" + token + "': its upload is not in the store. Upload it again.", e);

@@ -6,27 +6,32 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The hashes of the last few small key sets that were announced, read before anybody waits for them. */
 final class ExpectedHashes {
     private static final int MOST_KEYS = 1 << 15;
 
-    private final KeySetReader keySets;
+    private final Function<KeysRef, long[]> read;
     private final Scheduler scheduler;
     private final Map<KeysRef, CompletableFuture<long[]>> reads = new LinkedHashMap<>();
 
-    ExpectedHashes(KeySetReader keySets, Scheduler scheduler) {
-        this.keySets = keySets;
+    ExpectedHashes(Function<KeysRef, long[]> read, Scheduler scheduler) {
+        this.read = read;
         this.scheduler = scheduler;
     }
 
     synchronized void expect(KeysRef keys) {
         if (keys.count() <= MOST_KEYS) {
-            reads.computeIfAbsent(keys, unused -> scheduler.fork(() -> keySets.hashes(keys)));
+            reads.computeIfAbsent(keys, unused -> scheduler.fork(() -> read.apply(keys)));
             if (reads.size() > TailLoader.MOST_EXPECTED) {
                 reads.remove(reads.keySet().iterator().next());
             }
         }
+    }
+
+    synchronized boolean has(KeysRef keys) {
+        return reads.containsKey(keys);
     }
 
     /** Each read is given out once, so a failed one is not repeated to the next caller. */

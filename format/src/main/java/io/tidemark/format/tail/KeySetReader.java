@@ -137,7 +137,7 @@ public final class KeySetReader implements KeySource {
         return end == to || (blocks.start(block) - to <= MAX_GAP_BYTES && end - from <= MAX_READ_BYTES);
     }
 
-    private static long[] hashes(KeysRef keys, byte[] section, String location) {
+    static long[] hashes(KeysRef keys, byte[] section, String location) {
         ByteBuffer packed = KeySetFormat.HASHES.open(section, location);
         if (section.length != KeySetFormat.hashesLength(keys.count())) {
             throw tooShort(keys, location);

@@ -21,6 +21,11 @@ public final class NearStore extends ForwardingStore {
     }
 
     @Override
+    public boolean isNear() {
+        return true;
+    }
+
+    @Override
     public int worthwhileReadBytes() {
         return 32 << 10;
     }
