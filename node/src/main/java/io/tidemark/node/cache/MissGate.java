@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class MissGate {
     private static final int LEAST = 4;
-    private static final int FIRST = 16;
+    static final int FIRST = 16;
     private static final double SLOW_FACTOR = 3;
     private static final double SMOOTHING = 1.0 / 32;
     private static final double SHRINK = 0.97;

@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +50,9 @@ public final class SharedCacheStore extends ForwardingStore {
     private final Peers peers;
     private final HttpTransport transport;
     private final Lifetime lifetime;
-    private final MissGate gate;
+    /** By bucket, or the reads of one slow store would take every place. */
+    private final Map<String, MissGate> gates = new ConcurrentHashMap<>();
+
     private volatile double missRate = 1;
 
     public SharedCacheStore(
@@ -58,7 +62,6 @@ public final class SharedCacheStore extends ForwardingStore {
         this.peers = new Peers(url, transport);
         this.transport = transport;
         this.lifetime = new Lifetime(scheduler);
-        this.gate = new MissGate(scheduler, PARALLELISM_WHEN_COLD);
         ServerDirectory directory = new ServerDirectory(inner);
         lifetime.repeat("Finding the servers that share the cache", PROBE_INTERVAL, () -> {
             List<String> urls = directory.urls();
@@ -89,6 +92,7 @@ public final class SharedCacheStore extends ForwardingStore {
         if (!missed || !small(excerpt)) {
             return withRest(excerpt, cached, scheduler);
         }
+        MissGate gate = gateOf(excerpt, scheduler);
         boolean waited = gate.enter(BulkReads.onThisThread());
         try {
             // The keeper may have fetched the blocks meanwhile.
@@ -116,12 +120,18 @@ public final class SharedCacheStore extends ForwardingStore {
         disk.close();
     }
 
+    private MissGate gateOf(Excerpt excerpt, Scheduler scheduler) {
+        return gates.computeIfAbsent(
+                Locations.bucketOf(inner.uriOf(excerpt.extent().location())),
+                _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD));
+    }
+
     private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {
         Excerpt missing = lacking(excerpt, cached);
         long startNanos = scheduler.nanoTime();
         Iterator<ByteBuffer> read = inner.readParts(missing, scheduler).iterator();
         if (!missing.parts().isEmpty() && small(excerpt)) {
-            gate.took(scheduler.since(startNanos));
+            gateOf(excerpt, scheduler).took(scheduler.since(startNanos));
         }
         return cached.stream()
                 .map(bytes -> bytes != null ? ByteBuffer.wrap(bytes) : read.next())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.node.http.ErrorStyle;
@@ -15,19 +16,24 @@ import io.tidemark.node.http.Security;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.log.Smile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +115,37 @@ class SharedCacheStoreTest {
         members.get(1).http().close();
         await().atMost(PATIENCE).until(() -> storeReadsFor(members.get(0)) == 0);
         assertThat(members.get(0).store().peerCount()).isZero();
+    }
+
+    @Test
+    void aStalledBucketHoldsUpNoReadOfAnother() {
+        distant.put("s3://well/file", contents(0));
+        CompletableFuture<?> release = new CompletableFuture<>();
+        AtomicInteger stalled = new AtomicInteger();
+        ObjectStore stalling = new ForwardingStore(distant) {
+            @Override
+            public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler unused) {
+                if (excerpt.extent().location().startsWith("s3://stalled/")) {
+                    stalled.incrementAndGet();
+                    scheduler.await(release);
+                }
+                return inner.readParts(excerpt, scheduler);
+            }
+        };
+        Member member = members.get(0);
+        try (SharedCacheStore store =
+                new SharedCacheStore(stalling, member.disk(), member.url(), transport, scheduler)) {
+            for (int i = 0; i < OBJECTS; i++) {
+                Slice slice = new Slice("s3://stalled/" + i, 0, OBJECT_BYTES);
+                scheduler.start(() -> store.readPart(slice, null, 0, 10, scheduler));
+            }
+            await().atMost(PATIENCE).until(() -> stalled.get() >= MissGate.FIRST);
+
+            assertThat(scheduler.fork(() -> store.readPart(
+                            new Slice("s3://well/file", 0, OBJECT_BYTES), null, 0, OBJECT_BYTES, scheduler)))
+                    .succeedsWithin(PATIENCE)
+                    .isEqualTo(contents(0));
+        }
     }
 
     @Test
