@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.SettleFiles;
@@ -28,6 +29,7 @@ final class Settling {
 
     private final Term term;
     private final Packing packing;
+    private volatile boolean metDamage;
 
     Settling(Term term, Packing packing) {
         this.term = term;
@@ -44,6 +46,21 @@ final class Settling {
 
     /** Finishes the round that a takeover or a failure has cut short, or else makes a new one. */
     void round(Effort effort) {
+        metDamage = false;
+        try {
+            runRound(effort);
+        } catch (DamagedObjectException damage) {
+            metDamage = true;
+            throw damage;
+        }
+    }
+
+    /** Whether the last round failed in a way that repeating it at once will not mend. */
+    boolean metDamage() {
+        return metDamage;
+    }
+
+    private void runRound(Effort effort) {
         Tail tail = term.state().tail();
         long through = tail.inRound() ? tail.begunThrough() : packing.closeRound(this::reach, effort);
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, effort.patience())) {

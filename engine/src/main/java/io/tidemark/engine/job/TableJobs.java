@@ -89,7 +89,8 @@ public final class TableJobs {
     private void settleAndCompactIfDue() {
         Tail tail = term.state().tail();
         boolean tailIsLong = roundsIn(tail, term.settings()) >= 1 && tail.unsettledBy(Long.MAX_VALUE);
-        if (!tail.inRound() && !tailIsLong && !compactRounds.due(upkeepInterval())) {
+        boolean urgent = (tail.inRound() || tailIsLong) && !settling.metDamage();
+        if (!urgent && !compactRounds.due(upkeepInterval())) {
             return;
         }
         compactRounds.run(() -> {

@@ -201,6 +201,28 @@ class UpkeepTest {
         assertThat(second.table("t").pins()).containsKey(pin);
     }
 
+    @Test
+    void aRoundThatMeetsADamagedFileWaitsUntilItIsDueAgain() {
+        settings = settings.with(Map.of(
+                "settle_keys", String.valueOf(4 * ROWS_PER_COMMIT), "pack_parts", "1000", "clean_millis", "100"));
+        Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
+        String lost =
+                server.table("t").retainedFiles().toList().getLast().source().location();
+        store.delete(List.of(lost));
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
+        reads.clear();
+
+        // The horizon moves on the same tick as rounds begin.
+        for (int i = 0; i < 3; i++) {
+            long instant = write(server);
+            await().atMost(PATIENCE).until(() -> server.table("t").horizon() >= instant);
+        }
+
+        assertThat(reads).doesNotContain(lost);
+    }
+
     private Server startWithCommits(int commits, Retention retention) {
         Server server = startServer("first");
         List<ColumnDefinition> columns =
