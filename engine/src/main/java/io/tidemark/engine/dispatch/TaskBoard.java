@@ -306,8 +306,7 @@ public final class TaskBoard {
 
     /** A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall it. */
     private int allowedTasks(Lane lane) {
-        // Upkeep's queue runs dry too, between its steps and after a takeover, and a paced build would keep those
-        // slots.
+        // Upkeep's queue runs dry too, between steps and after a takeover, and a paced build would keep its slots.
         if (lane == Lane.BUILD && governor.upkeepIsBehind(scheduler.nanoTime())) {
             return Math.ceilDiv(slots * (10 - upkeepTenths()), 10);
         }

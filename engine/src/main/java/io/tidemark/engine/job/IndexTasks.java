@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.engine.task.MergeRange;
@@ -8,13 +9,17 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The two kinds of index task, for backfill, debt and merging alike. */
 final class IndexTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexTasks.class);
     static final int FILES_PER_TASK = 256;
 
     private IndexTasks() {}
@@ -55,6 +60,12 @@ final class IndexTasks {
 
     static long coveredRows(List<Run> runs) {
         return runs.stream().flatMapToInt(Run::coveredRows).asLongStream().sum();
+    }
+
+    /** Warns only once the record stands: a deposed sequencer also misses runs that its successor has rightly deleted. */
+    static void discard(Term term, long index, long run, DamagedObjectException damage) {
+        term.record(new RunDiscarded(index, run));
+        LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
     }
 
     static boolean holds(Run run, String location) {

@@ -9,7 +9,6 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
-import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
@@ -21,12 +20,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Merges one index's runs, and rewrites those that hold entries of expired files. */
 final class RunUpkeep {
-    private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
 
     private final Term term;
     private final IndexSpec index;
@@ -116,10 +112,9 @@ final class RunUpkeep {
                 job.await(job.record(new RunsMerged(job.pin(), index.id(), ids, merge(job, inputs))));
             }
         } catch (DamagedObjectException damage) {
-            LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
             group.stream()
                     .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
-                    .forEach(stored -> term.record(new RunDiscarded(index.id(), stored.id())));
+                    .forEach(stored -> IndexTasks.discard(term, index.id(), stored.id(), damage));
         } finally {
             ids.forEach(merging::remove);
         }

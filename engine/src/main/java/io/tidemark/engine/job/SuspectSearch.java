@@ -7,7 +7,6 @@ import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.tail.KeyGroup;
-import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
@@ -20,15 +19,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The first step of settling: where a run of the record-key index has far more rows than the tail has keys, it asks the
  * run which rows to check. Files of other runs, and the index's debt, have all their keys read.
  */
 final class SuspectSearch {
-    private static final Logger LOG = LoggerFactory.getLogger(SuspectSearch.class);
     private static final long MAX_KEYS = 32L << 20;
     /** An entry is this many times cheaper to pass over than a row's key is to read. */
     private static final int ENTRIES_PER_ROW = 16;
@@ -78,8 +74,7 @@ final class SuspectSearch {
                 if (!IndexTasks.holds(search.run(), damage.location())) {
                     throw damage;
                 }
-                LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
-                term.record(new RunDiscarded(index.id(), search.runId()));
+                IndexTasks.discard(term, index.id(), search.runId(), damage);
             }
         }
         return narrowed;

@@ -155,9 +155,8 @@ public final class Liveness {
 
     private FileCheck checkAllRows(DataFile file) {
         FileCheck check = check(file);
-        // A file of a commit in the tail has exactly the keys of its part, in the same order. So the tail has each
-        // row's
-        // own write, and only a second one can supersede it.
+        // A file of a commit in the tail has exactly the keys of its part, in the same order.
+        // So the tail has each row's own write, and only a second one can supersede it.
         if (unsettled(file)
                 && !keys.replay(file.addedAt(), file.part(), offerTo(check, repeats), readers.scheduler())) {
             readers.parquet().open(file.source()).readKeys(keyColumns, offerTo(check, tail::mayContain));

@@ -46,8 +46,8 @@ public final class PartWriter {
         Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);
         CompletableFuture<String> location =
                 table.thenApply(spec -> PartToken.dataLocation(spec.id(), name.apply(spec)));
-        // Each of the two objects is encoded and stored by one thread. They meet only to pass on the rows and the
-        // file's size.
+        // Each of the two objects is encoded and stored by one thread.
+        // They meet only to pass on the rows and the file's size.
         CompletableFuture<Optional<ParquetSource>> encoded = new CompletableFuture<>();
         try (RowFeed feed = new RowFeed(scheduler);
                 Upload upload = new DeferredUpload(scheduler, store, location)) {

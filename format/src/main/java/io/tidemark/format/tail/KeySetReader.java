@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import static io.tidemark.format.tail.KeyBlocks.blockOf;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
@@ -125,6 +126,8 @@ public final class KeySetReader implements KeySource {
                 return IntStream.range(0, parts.size())
                         .mapToObj(i -> decoder.decode(parts.get(i).keys(), sections.get(i), pack))
                         .toList();
+            } catch (MissingObjectException gone) {
+                LOG.debug("Cleanup has most likely taken a pack since this reader's state", gone);
             } catch (DamagedObjectException damage) {
                 LOG.warn("Reading the commits' own keys in place of their pack. {}", damage.getMessage());
             }
