@@ -32,7 +32,8 @@ case $experiment in
     ;;
   minio)
     on_cluster lookup --minio --log-minio --minio-cpus 26-31 --rows 100000000 --keys-per-second 5000 \
-      --postcodes-per-second 0 --warm-seconds 81 --lookup-seconds 15 --windows keys,uniform,keys,keys "$@"
+      --postcodes-per-second 0 --warm-seconds 81 --lookup-seconds 15 --windows keys,uniform,keys,keys \
+      --node-arg=--disk-cache-mib="${1:-12288}"
     ;;
   delay)
     generate --rows 100000000

@@ -10,14 +10,11 @@ import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.core.sync.ResponseTransformer;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -30,15 +27,15 @@ final class S3Reads {
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    private final S3Client client;
+    private final ReadRequests requests;
 
-    S3Reads(S3Client client) {
-        this.client = client;
+    S3Reads(ReadRequests requests) {
+        this.requests = requests;
     }
 
     byte[] get(S3Address object, String location) {
         return fetch(object, location, null, (reply, body) -> {
-            Long length = reply.contentLength();
+            Long length = reply.length();
             if (length == null
                     || (length == 0
                             && stat(object, location)
@@ -60,17 +57,17 @@ final class S3Reads {
             return;
         }
         ObjectInfo found = fetch(object, location, slice, (reply, body) -> {
-            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
-            if (!range.matches() || reply.eTag() == null) {
+            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.range()));
+            if (!range.matches() || reply.etag() == null) {
                 throw RetryableException.create("the reply has no range, or no ETag");
             }
             long size = Long.parseLong(range.group(3));
             long end = Math.min(size, slice.offset() + slice.length());
             if (Long.parseLong(range.group(1)) != slice.offset() || Long.parseLong(range.group(2)) != end - 1) {
-                throw RetryableException.create("the reply holds another range: " + reply.contentRange());
+                throw RetryableException.create("the reply holds another range: " + reply.range());
             }
             fill(body, target, targetOffset, (int) (end - slice.offset()));
-            return info(location, size, reply.eTag());
+            return info(location, size, reply.etag());
         });
         ReadChecks.requireMatch(slice, etag, found);
     }
@@ -78,12 +75,11 @@ final class S3Reads {
     Optional<ObjectInfo> stat(S3Address object, String location) {
         return S3Errors.call("read", object, () -> {
             try {
-                HeadObjectResponse reply =
-                        client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
-                if (reply.contentLength() == null || reply.eTag() == null) {
+                ReadRequests.Headers reply = requests.head(object);
+                if (reply.length() == null || reply.etag() == null) {
                     throw RetryableException.create("the reply has no length, or no ETag");
                 }
-                return Optional.of(info(location, reply.contentLength(), reply.eTag()));
+                return Optional.of(info(location, reply.length(), reply.etag()));
             } catch (S3Exception e) {
                 if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
                     return Optional.empty();
@@ -108,12 +104,11 @@ final class S3Reads {
             S3Address object,
             String location,
             @Nullable Slice slice,
-            ResponseTransformer<GetObjectResponse, T> consumer) {
+            BiFunction<ReadRequests.Headers, InputStream, T> consumer) {
         String range = slice == null ? null : "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
         return S3Errors.call("read", object, () -> {
             try {
-                return client.getObject(
-                        get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);
+                return requests.get(object, range, consumer);
             } catch (S3Exception e) {
                 if (S3Errors.hasCode(e, "NoSuchKey")) {
                     throw new MissingObjectException(location);
