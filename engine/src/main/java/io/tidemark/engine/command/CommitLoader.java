@@ -17,6 +17,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
@@ -37,6 +38,8 @@ final class CommitLoader {
     private static final int PARALLEL_READS = 32;
     /** An import may name 400,000 files, and each waits for two small requests. */
     private static final int PARALLEL_FOOTERS = 256;
+    /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
+    private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
 
     private static final long MAX_KEYS = 50_000_000;
 
@@ -110,8 +113,7 @@ final class CommitLoader {
         PartLoader loader = new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep);
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
-        List<ParquetSource> sources =
-                catalog == null ? scheduler.map(files, PARALLEL_FOOTERS, this::inspect) : catalog.sources();
+        List<ParquetSource> sources = catalog == null ? inspectFiles() : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
         if (needsKeys && sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
             throw ErrorCode.TOO_LARGE.error(
@@ -140,6 +142,11 @@ final class CommitLoader {
                         ? Map.of()
                         : catalog.deleted().vectors(),
                 catalog == null ? SnapshotTerms.NONE : catalog.terms());
+    }
+
+    private List<ParquetSource> inspectFiles() {
+        boolean inFolders = files.stream().allMatch(Locations::isFileUri);
+        return node.scheduler().map(files, inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : PARALLEL_FOOTERS, this::inspect);
     }
 
     private ParquetSource inspect(String file) {
