@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class BoardSurveyors implements Surveyors {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int TASKS_OF_A_LARGE_TABLE = 16;
+    /** On a server an unsettled key costs at least this many rows' time, as only workers keep the tail's packed keys. */
+    private static final int ROWS_PER_TAIL_KEY = 16;
 
     private final Scheduler scheduler;
     private final TaskBoard board;
@@ -42,8 +44,10 @@ public final class BoardSurveyors implements Surveyors {
     public static @Nullable Surveyors ifWorthwhile(
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
         Settings settings = node.settings();
-        boolean worthwhile = state.files().live().rows() > TASKS_OF_A_LARGE_TABLE * settings.taskRows()
-                && state.tail().keyCount() <= 2 * settings.settleKeys();
+        long tailKeys = state.tail().keyCount();
+        long work = state.files().live().rows() + ROWS_PER_TAIL_KEY * tailKeys;
+        boolean worthwhile =
+                work > TASKS_OF_A_LARGE_TABLE * settings.taskRows() && tailKeys <= 2 * settings.settleKeys();
         return worthwhile ? new BoardSurveyors(node.scheduler(), board, lifetime) : null;
     }
 
