@@ -92,8 +92,7 @@ class S3BadRepliesTest {
         script.add(EMPTY);
         assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", () -> store.get("key"));
         assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", () -> store.read(MIDDLE));
-        script.clear();
-        script.add(new Reply(404, null, 0, ""));
+        script.addFirst(new Reply(404, null, 0, ""));
         assertFails(ErrorCode.UNAVAILABLE, "404", () -> store.get("key"));
     }
 

@@ -21,7 +21,6 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -107,8 +106,7 @@ public final class MinioServer implements AutoCloseable {
 
     /** Makes the bucket unless it exists, and returns its address with the endpoint. */
     public URI createBucket(String name) {
-        try (SdkHttpClient http = S3Clients.connections();
-                S3Client client = S3Clients.create(endpoint, http)) {
+        try (S3Client client = S3Clients.create(endpoint)) {
             if (client.listBuckets().buckets().stream()
                     .noneMatch(bucket -> bucket.name().equals(name))) {
                 client.createBucket(create -> create.bucket(name));

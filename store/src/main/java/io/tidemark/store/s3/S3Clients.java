@@ -8,7 +8,6 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -38,22 +37,16 @@ public final class S3Clients {
                         .orElse(null);
     }
 
-    /** Closing a client leaves these open. */
-    public static SdkHttpClient connections() {
-        return Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
-                .connectionTimeout(Duration.ofSeconds(3))
-                .socketTimeout(Duration.ofSeconds(20))
-                .connectionAcquisitionTimeout(Duration.ofSeconds(30))
-                .connectionMaxIdleTime(Duration.ofSeconds(15))
-                .tcpKeepAlive(true)
-                .build();
-    }
-
-    public static S3Client create(@Nullable URI givenEndpoint, SdkHttpClient http) {
+    public static S3Client create(@Nullable URI givenEndpoint) {
         S3ClientBuilder builder = S3Client.builder()
                 .region(region())
-                .httpClient(http)
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTIONS)
+                        .connectionTimeout(Duration.ofSeconds(3))
+                        .socketTimeout(Duration.ofSeconds(20))
+                        .connectionAcquisitionTimeout(Duration.ofSeconds(30))
+                        .connectionMaxIdleTime(Duration.ofSeconds(15))
+                        .tcpKeepAlive(true))
                 // Puts carry a CRC32C that we compute in one pass, and stored formats check their own bytes on reading.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -10,11 +10,14 @@ import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -27,15 +30,15 @@ final class S3Reads {
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    private final ReadRequests requests;
+    private final S3Client client;
 
-    S3Reads(ReadRequests requests) {
-        this.requests = requests;
+    S3Reads(S3Client client) {
+        this.client = client;
     }
 
     byte[] get(S3Address object, String location) {
         return fetch(object, location, null, (reply, body) -> {
-            Long length = reply.length();
+            Long length = reply.contentLength();
             if (length == null
                     || (length == 0
                             && stat(object, location)
@@ -57,17 +60,17 @@ final class S3Reads {
             return;
         }
         ObjectInfo found = fetch(object, location, slice, (reply, body) -> {
-            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.range()));
-            if (!range.matches() || reply.etag() == null) {
+            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
+            if (!range.matches() || reply.eTag() == null) {
                 throw RetryableException.create("the reply has no range, or no ETag");
             }
             long size = Long.parseLong(range.group(3));
             long end = Math.min(size, slice.offset() + slice.length());
             if (Long.parseLong(range.group(1)) != slice.offset() || Long.parseLong(range.group(2)) != end - 1) {
-                throw RetryableException.create("the reply holds another range: " + reply.range());
+                throw RetryableException.create("the reply holds another range: " + reply.contentRange());
             }
             fill(body, target, targetOffset, (int) (end - slice.offset()));
-            return info(location, size, reply.etag());
+            return info(location, size, reply.eTag());
         });
         ReadChecks.requireMatch(slice, etag, found);
     }
@@ -75,11 +78,12 @@ final class S3Reads {
     Optional<ObjectInfo> stat(S3Address object, String location) {
         return S3Errors.call("read", object, () -> {
             try {
-                ReadRequests.Headers reply = requests.head(object);
-                if (reply.length() == null || reply.etag() == null) {
+                HeadObjectResponse reply =
+                        client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
+                if (reply.contentLength() == null || reply.eTag() == null) {
                     throw RetryableException.create("the reply has no length, or no ETag");
                 }
-                return Optional.of(info(location, reply.length(), reply.etag()));
+                return Optional.of(info(location, reply.contentLength(), reply.eTag()));
             } catch (S3Exception e) {
                 if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
                     return Optional.empty();
@@ -104,11 +108,12 @@ final class S3Reads {
             S3Address object,
             String location,
             @Nullable Slice slice,
-            BiFunction<ReadRequests.Headers, InputStream, T> consumer) {
+            ResponseTransformer<GetObjectResponse, T> consumer) {
         String range = slice == null ? null : "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
         return S3Errors.call("read", object, () -> {
             try {
-                return requests.get(object, range, consumer);
+                return client.getObject(
+                        get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);
             } catch (S3Exception e) {
                 if (S3Errors.hasCode(e, "NoSuchKey")) {
                     throw new MissingObjectException(location);

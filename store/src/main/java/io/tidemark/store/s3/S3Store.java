@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -30,14 +29,13 @@ public final class S3Store implements ObjectStore {
 
     private final S3Address root;
     private final Optional<String> remoteHost;
-    private final SdkHttpClient http = S3Clients.connections();
     private final S3Client client;
     private final S3Reads reads;
 
     public S3Store(S3Address root) {
         this.root = root.asFolder();
-        this.client = S3Clients.create(root.endpoint(), http);
-        this.reads = new S3Reads(new ReadRequests(client, http, S3Clients.endpointOrDefault(root.endpoint())));
+        this.client = S3Clients.create(root.endpoint());
+        this.reads = new S3Reads(client);
         URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
         this.remoteHost = endpoint == null
                 ? Optional.of("s3://" + root.bucket())
@@ -160,7 +158,6 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
-        http.close();
     }
 
     private S3Address own(String key) {
