@@ -45,9 +45,6 @@ public final class Node implements AutoCloseable {
     /** One table that is slow to load must not keep the server from all the others. */
     private static final Duration LONGEST_TABLE_LOAD = Duration.ofSeconds(30);
 
-    /** Commits may be waiting for this server, and need no warm cache. */
-    private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(3);
-
     private static final int HEAP_SHARE_OF_REQUESTS = 8;
 
     /** What to stop, the last started first. */
@@ -153,7 +150,7 @@ public final class Node implements AutoCloseable {
             metrics.watch(server, url);
             routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
-            scheduler.awaitDone(scheduler.start(server::warmUp), LONGEST_WARM_UP);
+            server.warmUp();
             storeWait.until(server::start);
             handOver = server::handOver;
             needsPartWarmUp = server.knownTables().stream()

@@ -19,6 +19,7 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Answers the reads of one table at any retained instant. It holds the table's tail, so a server keeps one. */
 public final class TableReader {
+    private static final Duration REHEARSAL = Duration.ofSeconds(2);
+
     private record Question(IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns) {}
 
     private final Readers readers;
@@ -60,24 +64,44 @@ public final class TableReader {
         this.smallRunRows = context.settings().smallRunRows();
     }
 
-    /** For a server that starts: loads what lookups need, and runs one on each index so that their code is loaded. */
-    public void warmUp() {
-        TableState state = source.known();
-        List<Index> ready =
-                state.indexes().values().stream().filter(Index::ready).toList();
-        if (ready.isEmpty()) {
+    /**
+     * For a server that starts: loads what lookups need, and runs one on each index so that their code is loaded. While
+     * it has leisure it goes on for a little, since code that is not yet compiled cannot take a share of a heavy load.
+     */
+    public void warmUp(BooleanSupplier leisure) {
+        if (source.known().indexes().values().stream().noneMatch(Index::ready)) {
             return;
         }
         warmth.noteLookup();
         keepWarm();
-        state.filesAt(state.instant()).findFirst().ifPresent(file -> {
-            for (Index index : ready) {
+        long startNanos = readers.scheduler().nanoTime();
+        int row = 0;
+        while (rehearse(row)
+                && leisure.getAsBoolean()
+                && readers.scheduler().since(startNanos).compareTo(REHEARSAL) < 0) {
+            row++;
+        }
+    }
+
+    /** Looks one row of the first file up in each index. Returns false if there is none. */
+    private boolean rehearse(int row) {
+        TableState state = source.known();
+        DataFile file = state.filesAt(state.instant()).findFirst().orElse(null);
+        if (file == null || row >= file.rows()) {
+            return false;
+        }
+        for (Index index : state.indexes().values()) {
+            if (index.ready()) {
                 Object[] value = readers.parquet()
-                        .fetch(file.source(), index.spec().columns(), new int[] {0})
+                        .fetch(file.source(), index.spec().columns(), new int[] {row})
                         .getFirst();
-                count(index.name(), _ -> Condition.equalTo(value), ReadOptions.LATEST.withLimit(1));
+                try (Answer answer =
+                        lookup(index.name(), _ -> Condition.equalTo(value), ReadOptions.LATEST.withLimit(1))) {
+                    var unused = answer.hasNext();
+                }
             }
-        });
+        }
+        return true;
     }
 
     /** Call about once a second. It does nothing for a table that has had no lookup lately. */

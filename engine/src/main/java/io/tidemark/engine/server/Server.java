@@ -33,6 +33,11 @@ public final class Server implements AutoCloseable {
     /** With the store out of reach, the other servers find out by the silence. */
     private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(1);
 
+    /** Commits may be waiting for this server, and need no warm cache. */
+    private static final Duration HURRIED_WARM_UP = Duration.ofSeconds(3);
+    /** While other servers sequence, they answer lookups better than this one would. */
+    private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(15);
+
     private static final int LOCK_TIME_POLLS = 50;
     private static final Duration LOCK_TIME_POLL_PAUSE = Duration.ofMillis(10);
 
@@ -81,9 +86,23 @@ public final class Server implements AutoCloseable {
         catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> tables.find(name)));
     }
 
-    /** Returns when the open tables are ready for quick lookups. */
+    /** Readies the open tables for quick lookups. It goes on in the background if it outlasts its time. */
     public void warmUp() {
-        tables.named().forEach(table -> host.lifetime().attempt("Warming a table", table.reader()::warmUp));
+        Scheduler scheduler = host.node().scheduler();
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<?> warming = scheduler.start(() -> tables.named()
+                .forEach(table -> host.lifetime()
+                        .attempt("Warming a table", () -> table.reader().warmUp(this::othersLead))));
+        Duration wait = HURRIED_WARM_UP;
+        while (!scheduler.awaitDone(warming, wait)
+                && othersLead()
+                && scheduler.since(startNanos).compareTo(LONGEST_WARM_UP) < 0) {
+            wait = Succession.PING_INTERVAL;
+        }
+    }
+
+    private boolean othersLead() {
+        return tables.named().stream().allMatch(table -> table.succession().ledElsewhere());
     }
 
     public TableState createTable(TableDefinition definition) {

@@ -31,6 +31,8 @@ final class Succession {
     private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(8);
     /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
     private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
+    /** By then a server that is able to has taken over. */
+    private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -46,6 +48,7 @@ final class Succession {
     private long watchedEpoch = -1;
     private long heardNanos;
     private volatile long repliedNanos;
+    private volatile @Nullable Long vouchedNanos;
     private int misses;
     private long slotAtLastMiss;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
@@ -69,6 +72,12 @@ final class Succession {
                 .orElseThrow(Succession::notLeading)
                 .state()
                 .instant();
+    }
+
+    /** Whether another server has lately answered as the sequencer. */
+    boolean ledElsewhere() {
+        return vouchedNanos instanceof Long nanos
+                && host.node().scheduler().since(nanos).compareTo(LONGEST_SUCCESSION) < 0;
     }
 
     static TidemarkException notLeading() {
@@ -145,6 +154,7 @@ final class Succession {
             return false;
         }
         heardNanos = scheduler.nanoTime();
+        vouchedNanos = heardNanos;
         misses = 0;
         unansweredTakeovers = 0;
         timeline.reach(scheduler.await(reply));

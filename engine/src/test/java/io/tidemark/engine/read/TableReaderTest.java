@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,6 +59,18 @@ class TableReaderTest {
             checkAgainstModel(table.fresh().instant(), random);
             checkAgainstModel(randomInstant(random), random);
         }
+    }
+
+    @Test
+    void aWarmUpEndsWithItsLeisureOrItsRows() {
+        table.upsert(rows(0, 5, "A"));
+        AtomicInteger rounds = new AtomicInteger();
+
+        table.reader.warmUp(() -> rounds.incrementAndGet() < 0);
+        assertThat(rounds.getAndSet(0)).isOne();
+
+        table.reader.warmUp(() -> rounds.incrementAndGet() > 0);
+        assertThat(rounds).hasValueBetween(1, 5);
     }
 
     @Test
