@@ -34,3 +34,9 @@ If one attempt's reply is lost and the next gets `unauthorized` or `not_found`, 
 `refused` and `expired` speak for the request id, so after a lost attempt every other error gives `Unknown`. Creating and
 dropping have no request id. There, `exists` or `not_found` after a lost attempt counts as success, for a create only if
 what exists is what was asked for.
+
+## A sequencer that is only slow
+
+At peak ingest an overloaded sequencer missed its pings, and equally busy servers took the table from each other every 10 s. A longer time-out for pings
+would have delayed every real takeover. So a reply of up to 4 s is still a miss, but it shows that the sequencer can be reached, and one whose
+log also grows is kept (`6d0e4e0`). A frozen one writes nothing, and is replaced as soon as before.

@@ -76,7 +76,7 @@ as from a key with 100,000 dead versions, falls back to the server. The search f
 
 - **Every worker that settles reads the whole tail**, twice for each commit, and all of that falls on the upload stores. On 64 workers two rounds
   took over six minutes, and a `clean` waited for them. When ingest stopped in the largest run, 355 workers began at once, and hardly a task had ended
-  30 s later. Copying a round's key sets into a few large objects would turn thousands of reads for each worker into a few.
+  30 s later. [Packs](settling.md#packs) have since turned those thousands of reads for each worker into a few.
 - **The last slow tasks.** On 478 workers, 90% of the rows were sorted after 33 s and the rest after 90 s. Many workers could not reach one of the
   stores then, which a second copy of a task may not cure. No copy is made while the governor limits a lane, either.
 - **A node that cannot reach the store at its start exits.** 23 of 550 did, after six time-outs. A supervisor must start it again.

@@ -54,6 +54,38 @@ The first of those six runs failed its checks, and its output was not kept. In a
 A first comparison, with rounds on their own schedule, seemed to show a third less CPU. It was worthless: one side had
 finished two rounds and the other one.
 
+## Packs
+
+Every worker that settles needs all of a round's keys, and they lay in one small object for each commit. Each worker read each object twice, for its
+hashes and for its real keys: 6,600 requests for 30 million keys. On 64 workers two rounds took over six minutes. At peak ingest a restarted
+server took over 40 s to load its tail.
+
+| Option | Verdict |
+| --- | --- |
+| Divide the keys among the workers | Then each worker must read every file |
+| Serve the keys from the sequencer | Gigabytes for each worker, from the one node that commits wait for |
+| Merge them into a sorted run | A second format, and the write order must be kept anyway |
+| Copy 256 key sets, unchanged, into one object | Taken (`a243169`). The timeline already knows every length, and the originals stand in for a damaged pack. |
+
+Only the last was built. A pack's hashes take one request and its keys one for each 8 MB. A fresh file has exactly the keys of its part, so it is
+settled without being opened. With four workers, `UpkeepTest` counts one read of each commit's objects.
+
+The keys first went into the read cache, which turns a large newcomer away in favour of small values with a longer record. They now have a budget of
+their own, which all of a worker's jobs share, and the heap can take them back.
+
+## Rounds that outlast a sequencer
+
+A round counted only when all its tasks had ended, and a fence ended its pin. With a takeover every 20 s hardly a round ended: one run
+finished with 246 million unsettled keys. Each new term also began its timers again.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the pin across the fence | The old sequencer's tasks are unknown to the new one, and a pin that nobody owns holds back cleanup |
+| Smaller rounds | Each passes over the whole table, so they cost more and are no shorter |
+| Record each task | Taken (`a243169`). Its files count as settled at once, the state remembers the round's end, and a successor settles the rest. |
+
+The mutation `settle-task` checks that a task advances only its own files. [Failover at peak load](failover-at-peak-load.md) has the runs.
+
 ## The pause that fed itself
 
 After a round, upkeep pauses four times as long as the round took, unless the tail has 20 million keys. At 400 tiny commits a

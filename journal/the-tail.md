@@ -34,6 +34,19 @@ The filter is built only for scans and settling. A server's tail changes with ev
 - **Caching single blocks of keys** cost two requests for a cold hit, the directory and the block. A commit's key set is about
   200 KB, so it is read whole.
 
+## Sifting
+
+In a worker's profile, three fifths of settling was the search of the tail, not the reading of keys. A throw-away loop over 30 million keys, on
+4 shared cores, showed two causes.
+
+| A row of | One at a time | Now | Why |
+| --- | ---: | ---: | --- |
+| An old file | 105 ns | 48 ns | Each probe of the filter waited for memory. A batch's hashes are now probed in one short loop, so the waits overlap. |
+| A fresh file, whose key is not written again | 1,030 ns | 45 ns | Its own write passes the filter, so every later segment was searched. A second filter holds only hashes with several writes. |
+
+The second filter costs a byte a key, and 0.13 s to make. Larger segments would also have shortened the search, but an entry has only 22 bits
+for its ordinal.
+
 ## Spilling
 
 Settling starts at 20 million keys, so the tail is long only when workers are away or behind. But then it grew until the server

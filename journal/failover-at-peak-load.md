@@ -1,0 +1,82 @@
+# Lookups that go on through a failover
+
+`bin/check-history failover` kills or freezes the sequencer every 20 s at tenfold ingest, beside a build that is repeated without end. Commits
+resumed within 3 s in every run below. The hard half was lookups, which may pause for 1 s on the other servers. Their pauses seldom fell on a
+takeover. They came from what a takeover every 20 s does to upkeep, and from what every lookup waits for.
+
+## The runs
+
+Each is one run with `--seed 12`, on virtual machines that talk through tunnels: four servers and the benchmark with 8 cores, four workers
+with 4, and MinIOs with 2, one of them for the log. The machines shared their hosts, and the benchmark's own CPU for the same load
+varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak-load) have the run on the final code.
+
+| Commit | MinIOs beside the log's | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Key lookups: p50, p99 | Verdict |
+| --- | --- | ---: | ---: | ---: | ---: | --- | --- |
+| `a615629`, `--faults 4` | 6 | 12 | 1.68 s | 0.57 s | 87 million | 18, 329 ms | Passed, but half as long as the check |
+| `66a80e7` | 6 | 24 | 1.73 s | 1.16 s | 122 million | 28, 928 ms | Failed twice |
+| `4230179`, `--faults 4`, 200 million rows at the start, profiled | 6 | 12 | 1.87 s | 1.36 s | 119 million | 71, 1,141 ms | Failed three times |
+| `0d0cdf0` | 6 for data, 4 for uploads | 24 | 1.93 s | 1.40 s | 126 million | 137, 2,272 ms | Failed seven times. Stopped before its answers were judged. |
+| `0b700b7`'s changes, on `f919224` | 4 for data, 6 for uploads | 23 | 2.00 s | 0.99 s | 87 million | 26, 670 ms | Passed |
+| `1e7b4aa`'s changes, on `0b700b7` | 6 | 24 | 2.14 s | 0.86 s | 151 million | 39, 976 ms | Passed |
+
+No judged answer was wrong. The fifth run changed both the code and the stores, so its gain cannot be divided between them. Its 0.99 s is a
+restarted server's first answer, just before the next fault; the next worst was 0.74 s. The sixth has the stores of the second, and passes where that failed. But
+its tail grew to the end, and further than the second's, so on those stores upkeep does not keep up with a takeover every 20 s.
+
+Before these, a run of `cd2cde9` with three workers and three MinIOs of 4 cores had commits resume within 2.7 s, and lookups collapse. No
+round of settling ever ended, and a restarted server took over 40 s to load its tail. That led to
+[packs and resumed rounds](settling.md#packs).
+
+## Every lookup waited for every store
+
+**Seen:** in the fourth run all servers paused at the same moments, once before any fault. Each time one upload store was at about 95% of its CPU for
+several seconds and the others were not, probably while cleanup listed it. In the profile of the third run, lookups waited longest for the
+tail and for the queue of cache misses.
+
+**Cause:** a lookup of the latest instant needs the hashes of every new commit, and at 67 commits a second those lie on all the stores. And one
+queue held the misses of all stores, so the slow one's reads soon had its four places.
+
+| Option | Verdict |
+| --- | --- |
+| Hedge the reads | They already were. The second copy goes to the same store. |
+| Let reads of the tail overlap | Saves one wait of two, but a stalled read still holds up everybody. Not built. |
+| Put the hashes in the log | 3.6 MB a second more through the one lock and the log's store. Not built. |
+| Ask the sequencer | Taken (`88aed92`). It has read the hashes before it commits, so a slow store delays those commits and no lookup. |
+| A queue of misses for each bucket | Taken too (`0b700b7`) |
+
+Our guess had been that upload stores alone would cure it, since bulk reads would leave them in peace. The fourth run was the worst. Small
+requests are what load a MinIO, and writers, followers, packs, small merges and the build's reads of fresh files had all moved to four stores from six.
+
+## Upkeep was behind while workers idled
+
+**Seen:** in the second run the tail and the small files grew throughout, with workers about 40% busy. Some terms finished no task of settling.
+Postcode lookups then read thousands of small files, which loaded the stores further.
+
+| Cause | Change |
+| --- | --- |
+| After a takeover the build took every slot before upkeep had queued a task, and at its pace held them for up to 17 s | While the tail holds three rounds, a build gets only a fifth of the slots (`0d0cdf0`) |
+| Upkeep began each term with four tasks | When behind, it begins with as many as its pace can feed |
+| A round waited up to 12 s for packs of commits that were not in it | It waits only for its own |
+| Three fifths of settling's CPU went on searching the tail | [Sifting](the-tail.md#sifting) (`f919224`) |
+| A requested `clean` took the first turn of cleanup, and waited for a pin until the term ended | The inherited garbage goes apart from the rounds (`ee8d477`) |
+
+The stores' growth overstated that last fault: MinIO keeps deleted objects for up to five minutes.
+
+## A starting server
+
+It could fence a silent sequencer, or take its own table back, while it still answered 503. Its jobs' records would then make it look busy to the
+others. Now it stands for no table until it can answer (`0182c59`). That was found by reading, not in a run.
+
+In the fifth run a restarted server's 3 s for warming up ended while it was still loading the tail. It began to serve at the moment of a fault, ran at
+over 90% of its CPU, and paused twice for 1.2 s. The check did not count that, as the server had not been serving before the fault. A server now
+takes up to 15 s while others sequence its tables, and rehearses lookups (`1e7b4aa`). In the sixth run the longest such pause was 0.77 s,
+and a killed server was back after 18 to 27 s, where it had been 16 to 22 s.
+
+## Left as it is
+
+- A worker finishes the tasks of a dead sequencer, whose results nobody can commit. Cancelling them would also fail the loads that they share with
+  the successor's tasks.
+- The limit on requests in flight gives paced work far less than its nominal rate when a store is slow. In the second run workers made 900 to 1,900 reads a
+  second while upkeep's pace was over 7,000. Those MinIOs were 60% busy already, so we did not loosen it.
+- A round of settling reads the whole key column for at most 30 million keys, which is 50 s of peak ingest. So upkeep's cost grows with the table
+  until the [record-key index](settling.md) takes over. Larger rounds would need to know the workers' memory.
