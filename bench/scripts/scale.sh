@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/scale.md. It needs 32 cores.
+# Runs one experiment of docs/performance/scale.md. It needs 8 cores and 32 GB, and crowd 32 cores.
 # Usage: scale.sh metadata|burst|long-build|rolling|crowd [more flags of the benchmark]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -7,7 +7,8 @@ dir=${BENCH_DIR:-/dev/shm/tidemark-scale}
 experiment=$1
 shift
 mkdir -p "$dir"
-export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xmx4g -XX:+UseZGC}
+# The writers would stall for up to a second whenever a burst made their heap grow.
+export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseZGC}
 
 case $experiment in
   metadata)
@@ -18,7 +19,8 @@ case $experiment in
     ;;
   burst)
     "$tidemark" bench job --dir "$dir" --seed 6005 --servers 3 --burst --rate 5 --idle-seconds 60 --build-seconds 20 \
-      --lookup-seconds 2 --server-heap-mib 2000 --worker-heap-mib 4000 "$@"
+      --lookup-seconds 2 --server-heap-mib 2000 --server-jvm=-Xms2000m --server-jvm=-XX:+AlwaysPreTouch \
+      --worker-heap-mib 4000 "$@"
     ;;
   long-build)
     "$tidemark" bench job --dir "$dir" --seed 6012 --servers 3 --workers 2 --rows 50000000 --rate 40 \
