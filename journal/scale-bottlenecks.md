@@ -69,7 +69,28 @@ With 300 workers, ten of them on a store with 500 ms a request, sorting took 12 
 most twice, so nothing rescued one whose copy also went to a slow worker. Up to three copies now run. That this caused the
 32 s is likely but was not shown: the machine was too busy for a fair comparison.
 
-## The benchmark was the bottleneck, twice
+## An import lost its table
+
+Reading 256 footers at a time, which S3 needs, made the import of 240,000 files from a folder take 37 and 40 s where it had taken 15. Thread dumps showed
+both servers decoding footers, and their logs two takeovers. A folder's reads hardly wait, so 256 threads computed at once on 8 cores, the pings went unanswered, and
+the client repeated the import on the successor. A folder now gets eight threads, and the import took 12 s. From MinIO the 256 keep a server of 4 cores 90% busy. That was
+run with one server only, so whether it can lose its table too is not known.
+
+## A verification under a long tail
+
+**Seen:** `scale.sh rolling` failed once. One verification of 48 million rows took 61 s, and the other index's, which waited for the same server's memory, ran
+out of patience. Another of 42 million rows, with 15 million unsettled keys, took 38 s. With a short tail 66 million rows took 9 to 12 s on that machine.
+
+**Cause,** by reading: tables of that size were verified on the server, which confirms each group of 128 files against the keys of nearly every unsettled commit, and
+keeps none of them. Workers keep the tail's packed keys for all their tasks.
+
+| Option | Verdict |
+| --- | --- |
+| Let the server keep the packed keys too | Hundreds of MB in the heap that lookups use, and outside what admission counts. Not built. |
+| Verify the benchmark's indexes in turn | Hides the wait, and leaves the minute |
+| Count an unsettled key as 16 rows when choosing who verifies | Taken (fae187c). Four runs of the same job then verified in 7 to 11 s, but on a faster machine and with 40 million rows. |
+
+## The benchmark was the bottleneck, three times
 
 - The first six-hour build in miniature asked for 200 commits a second through the JDK's HTTP client, on 8 cores shared with
   the cluster at a load average of 200 to 300. The writers fell minutes behind (write p99 281 s), so the build overlapped only
@@ -77,6 +98,8 @@ most twice, so nothing rescued one whose copy also went to a slow worker. Up to 
   267 commits a second had a p50 of 9 ms.
 - A thousand workers in one process shared one connection pool. 3,300 threads queued for its lock, no heartbeat got through,
   and the servers forgot all of them. Each now has its own, as separate machines would.
+- With all writers due in one second, the write p99 was 0.9 and 3.1 s on virtual machines. The collector's log had 224 lines on allocation stalls in the writers' process, whose heap
+  was growing. With their heap and the servers' touched at the start it was 76 ms.
 
 The first of these also showed that "rows sorted twice" was measured wrongly. It was compared with the rows at the plan, but
 a long build skips files that expire first, which hid all repeated work. It is now compared with the rows that were recorded
@@ -86,7 +109,5 @@ as sorted.
 
 - After a restart a server loads the whole tail before it answers lookups. With some 25 million unsettled keys and 200 lookups
   a second, their p50 was 2.4 s in the five seconds that were timed.
-- One verification of 56 million rows with a similar tail had not ended after 55 s, on 2 GB heaps at a load average of 190, and
-  was stopped. The same job verified in 19 s when it was run again. The cause is unknown.
 - At 267 commits a second, merging lagged just after all nodes had been killed: 83 and 127 runs when the build ended, and
   6 and 7 a minute later.
