@@ -133,3 +133,18 @@ piece in each merge. Most of the rest is cached footers. All three have bounds t
 With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
 time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least
 32,768 entries a read, unless that would leave slots idle.
+
+## Merging many pieces
+
+On one warm core a billion keys took 11.9 times as long as 100 million. The sort costs the same for each row, but the merge has 160 inputs where it had about 20. To study that, I
+merged 250 million keys from 21 pieces and from 159, three times each on single cores of a busy machine.
+
+| Pieces | Change | Merging, s |
+| --- | --- | --- |
+| 21 | | 6.4, 8.1, 8.4 |
+| 159 | | 10.4, 10.6, 12.1 |
+| 159 | Reads 2.5 to 4 times as large | 10.3, 10.4, 12.1 |
+| 159 | Windows four times as large | 10.5, 10.7, 13.1 |
+
+I had blamed the 186,000 small reads of that billion, but larger ones changed nothing, and a profile showed no new hot spot. What is left, and untested, is that 159 decoded blocks take
+4 MB and outgrow the core's cache. Decoding 64 entries of a block at a time would show it. The cost is about a tenth of a build, and a segment's size bounds it.
