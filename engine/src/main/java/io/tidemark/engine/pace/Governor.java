@@ -17,7 +17,7 @@ public final class Governor {
 
     private static final double LEAST_BUILD_RATE = 40;
     private static final double LEAST_BUILD_RATE_PER_SLOT = 6;
-    /** Stores and machines that carry some ingest have room for this much more. */
+    /** An eighth of what upkeep may take. When that must hurry, a build that stood still would spare the writes little. */
     private static final double BUILD_PER_INGEST = 0.25;
 
     /** A quick task reads about one object for each commit, so this spreads it over half the time until the next. */
@@ -47,9 +47,7 @@ public final class Governor {
         boolean wasPaced = ingest.steady(nowNanos);
         ingest.add(write, nowNanos);
         upkeep.setFloor(
-                LEAST_UPKEEP_RATE
-                        + LEAST_UPKEEP_RATE_PER_SLOT * slots
-                        + UPKEEP_PER_INGEST * ingest.urgentLoadPerSecond(),
+                LEAST_UPKEEP_RATE + LEAST_UPKEEP_RATE_PER_SLOT * slots + UPKEEP_PER_INGEST * ingest.loadPerSecond(),
                 nowNanos);
         build.setFloor(
                 LEAST_BUILD_RATE + LEAST_BUILD_RATE_PER_SLOT * slots + BUILD_PER_INGEST * ingest.loadPerSecond(),

@@ -14,7 +14,6 @@ final class IngestRate {
 
     private double writesPerSecond;
     private double loadPerSecond;
-    private double urgentLoadPerSecond;
     private long lastWriteNanos;
     private long behindNanos;
 
@@ -27,10 +26,9 @@ final class IngestRate {
         double kept = Math.exp((lastWriteNanos - nowNanos) / MEMORY_NANOS);
         double perSecond = 1e9 / MEMORY_NANOS;
         writesPerSecond = writesPerSecond * kept + perSecond;
-        double load = perSecond * Load.ofCommit(write.bytes());
-        loadPerSecond = loadPerSecond * kept + load;
+        // A commit counts for more the further settling has fallen behind, until it gets the pace that it needs.
         double excessRounds = Math.clamp(write.roundsInTail() - USUAL_ROUNDS_IN_TAIL, 0, MOST_EXCESS_ROUNDS);
-        urgentLoadPerSecond = urgentLoadPerSecond * kept + load * Math.pow(2, excessRounds);
+        loadPerSecond = loadPerSecond * kept + perSecond * Load.ofCommit(write.bytes()) * Math.pow(2, excessRounds);
         if (excessRounds >= 1) {
             behindNanos = nowNanos;
         }
@@ -43,11 +41,6 @@ final class IngestRate {
 
     double loadPerSecond() {
         return loadPerSecond;
-    }
-
-    /** A commit counts for more the further settling has fallen behind, until that gets the pace that it needs. */
-    double urgentLoadPerSecond() {
-        return urgentLoadPerSecond;
     }
 
     boolean steady(long nowNanos) {

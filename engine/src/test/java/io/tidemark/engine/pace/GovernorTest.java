@@ -144,10 +144,12 @@ class GovernorTest {
     void anOverlongTailHurriesUpkeep() {
         idle(60, 1);
         double usual = governor.pace(now).upkeep();
+        double usualOfBuilds = governor.pace(now).build();
         assertThat(governor.upkeepIsBehind(now)).isFalse();
         roundsInTail = 7;
         idle(60, 1);
         assertThat(governor.pace(now).upkeep()).isGreaterThan(5 * usual);
+        assertThat(governor.pace(now).build()).isGreaterThan(3 * usualOfBuilds);
         assertThat(governor.upkeepIsBehind(now)).isTrue();
         assertThat(governor.usefulUpkeepTasks(0, now)).isGreaterThan(10);
     }
