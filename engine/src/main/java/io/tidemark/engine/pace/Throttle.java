@@ -7,6 +7,9 @@ import java.util.function.ToLongFunction;
 
 /** Holds store traffic to a rate, which may change while callers wait. It spaces the requests, and limits those in flight. */
 public final class Throttle {
+    /** Bursts of reads wait at the window at any rate, which would raise one that is hardly used. */
+    private static final double MOST_HELD_PER_USED = 2;
+
     private final Scheduler scheduler;
     private final Spacing spacing;
     private final RequestWindow window;
@@ -32,7 +35,8 @@ public final class Throttle {
 
     /** The share of the last moments for which the rate was the limit. */
     public double heldShare() {
-        return Math.max(spacing.heldShare(), window.heldShare());
+        double used = spacing.heldShare();
+        return Math.max(used, Math.min(window.heldShare(), MOST_HELD_PER_USED * used));
     }
 
     boolean limited() {

@@ -82,6 +82,20 @@ class PacedStoreTest {
     }
 
     @Test
+    void aRateThatIsHardlyUsedIsNotTheLimit() {
+        throttle.setRate(100);
+        throttle.begin(1, CompletableFuture::new);
+        clock.afterSleep = () -> {
+            if (clock.seconds() > 2) {
+                assertThat(throttle.heldShare()).isLessThan(0.1);
+                throttle.setRate(Double.POSITIVE_INFINITY);
+            }
+        };
+        store.stat("a/b");
+        assertThat(clock.seconds()).isGreaterThan(2);
+    }
+
+    @Test
     void aFailedRequestLeavesTheWindow() {
         throttle.setRate(10);
         assertThatThrownBy(() -> store.get("a/absent")).isInstanceOf(MissingObjectException.class);
