@@ -56,7 +56,7 @@ Postcode lookups then read thousands of small files, which loaded the stores fur
 | --- | --- |
 | After a takeover the build took every slot before upkeep had queued a task, and at its pace held them for up to 17 s | While the tail holds three rounds, a build gets only a fifth of the slots (`0d0cdf0`) |
 | Upkeep began each term with four tasks | When behind, it begins with as many as its pace can feed |
-| A round waited up to 12 s for packs of commits that were not in it | It waits only for its own |
+| A round waited for packs of later commits too, and a pack took up to 18 s | It waits only for its own |
 | Three fifths of settling's CPU went on searching the tail | [Sifting](the-tail.md#sifting) (`f919224`) |
 | A requested `clean` took the first turn of cleanup, and waited for a pin until the term ended | The inherited garbage goes apart from the rounds (`ee8d477`) |
 

@@ -81,6 +81,14 @@ final class Mutations {
                     "Advance all the round's files with the first task",
                     new Edit("Settling", "group.stream().map(DataFile::id)", "files.stream().map(DataFile::id)")),
             new Mutation(
+                    "settle-repeats",
+                    "Settling from a pack checks each row whose hash has a second write",
+                    "Find no such hash",
+                    new Edit(
+                            "TailIndex",
+                            "segments.forEach(segment -> segment.forEachHash(hash ->",
+                            "segments.stream().limit(0).forEach(segment -> segment.forEachHash(hash ->")),
+            new Mutation(
                     "settle-debt",
                     "Settling reads the key columns of the record-key index's debt",
                     "Trust the index for those files too",
