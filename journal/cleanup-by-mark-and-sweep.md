@@ -28,3 +28,15 @@ until the pins that existed in its state have ended: pins then hold nothing but 
 The starting design had compaction read at the present instant, which needs the tail on every worker. Taking only files
 that are settled through one instant needs just their vectors. Small files then wait for the next settling round, which
 is why the two run as one sequence.
+
+## When an instant's retention begins
+
+A batch is stamped before its put, and cleanup counted from that stamp. The [history check](bugs-found-by-history-check.md) showed that a put
+which hangs for 5 s then takes 5 s from the instant before it, and from every part begun meanwhile. None of these was timed; they differ in what they guarantee.
+
+| Option | Outcome |
+| --- | --- |
+| Add a fixed margin | A put can hang for longer than any margin. |
+| Count from the stamp of the batch after | Exact, since that is stamped once the earlier one is durable. But a quiet table has no such batch. |
+| Record the time of landing in a further batch | One more put after every burst of commits |
+| **The batch after, or else the stamp plus the term's slowest write** | Chosen, in `057445f`. It stores nothing new. A batch of an earlier term counts as durable from the takeover, so on a quiet table a takeover can lengthen the last replaced instant's retention by up to as much again. |
