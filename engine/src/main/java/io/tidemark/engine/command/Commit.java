@@ -59,12 +59,12 @@ public record Commit(
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;
-        Duration storingTime;
+        Duration writingTime;
         try {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             committed = loader.load();
-            storingTime = loader.storingTime();
+            writingTime = loader.writingTime();
         } catch (TidemarkException unusable) {
             TableState confirmed = term.confirmedState();
             // Another server can show a new column before its sequencer hears that the put has landed.
@@ -91,7 +91,7 @@ public record Commit(
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
             term.board()
                     .wrote(write(
-                            term, committed, storingTime.plus(term.scheduler().since(startNanos))));
+                            term, committed, writingTime.plus(term.scheduler().since(startNanos))));
         }
         return instant;
     }

@@ -98,10 +98,10 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
-    /** Parts are stored side by side. */
-    Duration storingTime() {
+    /** Parts are written side by side. */
+    Duration writingTime() {
         return tokens.stream()
-                .map(PartToken::storingTime)
+                .map(PartToken::writingTime)
                 .max(Duration::compareTo)
                 .orElse(Duration.ZERO);
     }

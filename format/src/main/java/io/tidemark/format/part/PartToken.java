@@ -14,9 +14,9 @@ import java.util.regex.Pattern;
  * <pre>token = "p1." tableId "." uploadName "." dataSize ["." microseconds]</pre>
  *
  * @param dataSize lets the footer be read alongside the sidecar, which then confirms it; 0 with no data file
- * @param storingTime how long the store took over the slower of the part's two puts, or zero. Background work yields when it rises.
+ * @param writingTime about how long the part took to write, or zero. Background work yields when it rises.
  */
-public record PartToken(String tableId, UploadName name, long dataSize, Duration storingTime) {
+public record PartToken(String tableId, UploadName name, long dataSize, Duration writingTime) {
     private static final Pattern FORM =
             Pattern.compile("p1\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:\\.([0-9]{1,12}))?");
     private static final int SHOWN_CHARACTERS = 120;
@@ -40,7 +40,7 @@ public record PartToken(String tableId, UploadName name, long dataSize, Duration
                 Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")), ChronoUnit.MICROS));
     }
 
-    PartToken storedIn(Duration time) {
+    PartToken writtenIn(Duration time) {
         return new PartToken(tableId, name, dataSize, time);
     }
 
@@ -58,6 +58,6 @@ public record PartToken(String tableId, UploadName name, long dataSize, Duration
 
     @Override
     public String toString() {
-        return "p1." + tableId + "." + name + "." + dataSize + "." + storingTime.toNanos() / 1000;
+        return "p1." + tableId + "." + name + "." + dataSize + "." + writingTime.toNanos() / 1000;
     }
 }

@@ -22,6 +22,12 @@ public final class PartWriter {
     /** Bounds the memory that a part's keys and entries take, in its writer and in the server that commits it. */
     public static final int MAX_ROWS = 1 << 23;
 
+    /**
+     * A build on the writer's machine slows its own work too, so that counts towards a part's time. But a slow source of rows
+     * must not drown out the store.
+     */
+    private static final Duration MOST_OWN_TIME = Duration.ofMillis(50);
+
     private final ObjectStore store;
     private final Scheduler scheduler;
 
@@ -41,6 +47,7 @@ public final class PartWriter {
      * @param schema that of the rows: the table's, or an earlier one
      */
     public String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows) {
+        long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
         String unique = scheduler.uniqueName();
         Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);
@@ -70,7 +77,8 @@ public final class PartWriter {
             encoded.complete(Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location))));
             Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
-            return token.storedIn(Collections.max(List.of(fileTime, token.storingTime())))
+            Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
+            return token.writtenIn(Collections.min(List.of(scheduler.since(startNanos), storing.plus(MOST_OWN_TIME))))
                     .toString();
         } finally {
             // Frees the other thread if encoding failed.
@@ -89,10 +97,9 @@ public final class PartWriter {
                 new PartToken(tableId, name, data.map(ParquetSource::size).orElse(0L));
         int footerChecksum = data.map(ParquetSource::footerChecksum).orElse(0);
         byte[] sidecar = new Sidecar(builder.rows(), token.dataSize(), footerChecksum, sections).encode();
-        return token.storedIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
+        return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
     }
 
-    /** Only the store's time counts: no yielding of a build could shorten the writer's own work. */
     private Duration timed(Runnable request) {
         long startNanos = scheduler.nanoTime();
         request.run();
