@@ -3,6 +3,7 @@ package io.tidemark.engine.worker;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.pace.LaneStore;
 import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.Stagger;
 import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** A worker's store traffic, lane by lane, at the pace that the servers of its running tasks have set. */
@@ -22,6 +24,8 @@ final class Lanes {
     private final Map<Lane, NodeContext> contexts = new EnumMap<>(Lane.class);
     private final Map<String, Pace> paces = new HashMap<>();
     private final List<Running> running = new ArrayList<>();
+    /** Upkeep has short tasks, which must not wait for a long one. */
+    private final Stagger builds;
 
     Lanes(NodeContext node) {
         for (Lane lane : Lane.values()) {
@@ -29,6 +33,8 @@ final class Lanes {
             stores.put(lane, store);
             contexts.put(lane, node.withStore(store));
         }
+        LaneStore ofBuilds = Objects.requireNonNull(stores.get(Lane.BUILD));
+        builds = new Stagger(node.scheduler(), () -> ofBuilds.use().heldShare());
     }
 
     synchronized void setPace(String server, Pace pace) {
@@ -58,7 +64,8 @@ final class Lanes {
             setRates();
         }
         try {
-            return work.apply(contextOf(lane));
+            Supplier<R> paced = () -> work.apply(contextOf(lane));
+            return lane == Lane.BUILD ? builds.run(paced) : paced.get();
         } finally {
             synchronized (this) {
                 running.remove(task);
