@@ -122,6 +122,11 @@ public final class ClusterStore implements ObjectStore {
                 .isPresent();
     }
 
+    @Override
+    public boolean isOnThisMachine(String location) {
+        return remoteHostOf(holder(location)).isEmpty();
+    }
+
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
     @Override
     public String uriOf(String location) {

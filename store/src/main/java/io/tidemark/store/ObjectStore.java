@@ -64,6 +64,11 @@ public interface ObjectStore extends AutoCloseable {
         return false;
     }
 
+    /** Whether the location is in a folder, or behind a loopback endpoint. */
+    default boolean isOnThisMachine(String location) {
+        return false;
+    }
+
     /** For unique names only. */
     void put(String location, byte[] bytes);
 

@@ -34,7 +34,11 @@ final class Lanes {
             contexts.put(lane, node.withStore(store));
         }
         LaneStore ofBuilds = Objects.requireNonNull(stores.get(Lane.BUILD));
-        builds = new Stagger(node.scheduler(), () -> ofBuilds.use().heldShare());
+        builds = new Stagger(node.scheduler(), () -> {
+            StoreUse use = ofBuilds.use();
+            // Most tasks then need none of the rate that a few wait for.
+            return use.apart() ? 0 : use.heldShare();
+        });
     }
 
     synchronized void setPace(String server, Pace pace) {

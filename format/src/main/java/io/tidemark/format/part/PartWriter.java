@@ -23,8 +23,8 @@ public final class PartWriter {
     public static final int MAX_ROWS = 1 << 23;
 
     /**
-     * A build on the writer's machine slows its own work too, so that counts towards a part's time. But a slow source of rows
-     * must not drown out the store.
+     * A writer on its store's machine most likely shares it with the workers, which slow its own work too. So that counts
+     * towards a part's time, but a slow source of rows must not drown out the store.
      */
     private static final Duration MOST_OWN_TIME = Duration.ofMillis(50);
 
@@ -78,7 +78,8 @@ public final class PartWriter {
             Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
             Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
-            return token.writtenIn(Collections.min(List.of(scheduler.since(startNanos), storing.plus(MOST_OWN_TIME))))
+            Duration most = store.isOnThisMachine(token.sidecarLocation()) ? storing.plus(MOST_OWN_TIME) : storing;
+            return token.writtenIn(Collections.min(List.of(scheduler.since(startNanos), most)))
                     .toString();
         } finally {
             // Frees the other thread if encoding failed.

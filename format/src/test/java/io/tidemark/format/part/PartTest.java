@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
@@ -18,12 +19,18 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +75,37 @@ class PartTest {
                         .fetch(SCHEMA.columns(), new int[] {2007})
                         .get(0))
                 .containsExactly("P7", 2007L);
+    }
+
+    @Test
+    void aWritersOwnTimeCountsOnlyBesideItsStoreAndOnlySoFar() {
+        assertThat(writingTime(true, 20)).isEqualTo(Duration.ofMillis(20));
+        assertThat(writingTime(true, 9000)).isEqualTo(Duration.ofMillis(50));
+        assertThat(writingTime(false, 20)).isZero();
+    }
+
+    /** Time passes only while the one row is made. */
+    private Duration writingTime(boolean storeIsHere, long millisForRow) {
+        AtomicLong nanos = new AtomicLong();
+        Scheduler clock = (Scheduler) Proxy.newProxyInstance(
+                Scheduler.class.getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (self, method, arguments) -> method.getName().equals("nanoTime")
+                        ? (Object) nanos.get()
+                        : method.isDefault()
+                                ? InvocationHandler.invokeDefault(self, method, arguments)
+                                : method.invoke(scheduler, arguments));
+        ObjectStore placed = new ForwardingStore(store) {
+            @Override
+            public boolean isOnThisMachine(String location) {
+                return storeIsHere;
+            }
+        };
+        Iterator<Object[]> rows = LongStream.of(millisForRow * 1_000_000)
+                .mapToObj(rowNanos -> new Object[] {"P", nanos.addAndGet(rowNanos)})
+                .iterator();
+        return PartToken.parse(new PartWriter(placed, clock).write(TABLE, PartKind.ROWS, rows))
+                .writingTime();
     }
 
     @Test

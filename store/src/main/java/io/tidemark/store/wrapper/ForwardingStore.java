@@ -107,6 +107,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean isOnThisMachine(String location) {
+        return inner.isOnThisMachine(location);
+    }
+
+    @Override
     public String uriOf(String location) {
         return inner.uriOf(location);
     }
