@@ -29,7 +29,7 @@ case $store/$rate in
   folder/10) nodes=0-7 writers=8-13 ;;
   folder/1) nodes=0-3 writers=4-5 ;;
   minio/10) nodes=0-4 writers=9-13 minio=5-8 ;;
-  minio/1) nodes=0-3 writers=4-5 minio=${MINIO_CPUS:-6-7} ;;
+  minio/1) nodes=0-3 writers=4-5 minio=${MINIO_CPUS:-6-9} ;;
   *) echo "Unknown store '$store' or rate '$rate'" >&2 && exit 2 ;;
 esac
 

@@ -21,7 +21,7 @@ final class UsualLatency {
     private static final int SAMPLES_BETWEEN_MEDIANS = 8;
     private static final int SAMPLES_OF_A_FALL = 128;
     private static final double MARGIN = 1.03;
-    private static final double MOST_SHIFT = 0.1;
+    private static final double MOST_SHIFT = 0.05;
     private static final double RISEN = 1.15;
     /** Smaller differences are scheduling noise. */
     private static final double NOISE_NANOS = 300_000;
