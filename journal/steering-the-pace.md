@@ -25,7 +25,8 @@ recent medians, which gives the right window on a folder and on S3 with no setti
 | And a floor at a quarter of the starting pace (6d26051) | +14%; with key packs +44%, +24% | 131 s; 91 s, 42 s |
 | **The window, the old floor, and a stricter controller (01b12ec)** | +13%, on a quieter machine | 26 s, 123 s |
 
-The low floor lost. Chance drove the rate down to it, and it then stayed there, since the slow writes had other causes.
+At this rate the low floor lost. Chance drove the rate down to it, and it then stayed there, since the slow writes had other causes.
+At the standard rate [it was needed after all](#one-machine-at-the-standard-rate), so the floor now follows the ingest.
 
 ## The controller
 
@@ -39,7 +40,7 @@ takes ten minutes and its p99 moves by a fifth, so we tuned the steps on a model
 | None: the share of its speed that a build keeps | 88 to 99% | 72 to 98% |
 
 - A stall that comes again soon cuts by its length. A lone one is usually chance.
-- The margin fell from 10% to 3%, but follows the median by up to 10%, because index entries slow every write and no yielding helps.
+- The margin fell from 10% to 3%, but followed the median by up to 10%, because index entries slow every write and no yielding helps.
 - The quick first growth overshoots about threefold before slow writes tell of it. It is now taken back to where harm began.
 - Shifting or scaling the old samples when the median rose, in place of learning anew, was no better. Nor was a take-back to the geometric mean.
 
@@ -62,9 +63,46 @@ time of a large read, and not the store's queue.
 It sums evidence that usual writes wear down, and halves its rate when the sum passes a bound. Its first growth step, 0.5% a write, left 7% of
 the writes slow against a modelled hard limit, since it found that limit again every 140 writes. It is 0.2% now.
 
+On 128 cores the few tasks that read recent uploads then became the stragglers, with a 256th of the lane's rate each. That rate now goes to the workers
+that use shared stores (e29b8ae). And beside upkeep that had to run flat out, a build of 823,000 files was cut to its floor and made 10% in 134 s. Its floor now rises with upkeep's.
+
+## One machine at the standard rate
+
+This is the hardest case. A write takes under 20 ms and its idle p99 is only half as much again, so 3 to 6 ms break the promise. The writers' own index entries take 1 to 2 of
+those. The server and the worker share 4 cores, and the writers have 2 of the same machine. Each figure is one run of 1,000 to 3,000 commits a window. Each row adds to the one above.
+
+| Narrow table | Folder: rise of the write p99 | Its builds | MinIO of 2 and 4 cores |
+| --- | --- | --- | --- |
+| The controller above (01b12ec, 2a33e05) | +27%, +28% | 13 to 76 s | +36% on 2 |
+| A floor of a third (c0cf4c4), and a window that follows the rate (b83e716) | +27% | 20 to 117 s | +27% on 4, with the floor alone |
+| The last half minute as the measure (5627c57) | 0%, +13%, +29% | 15 to 155 s | +18%; +20% |
+| The writer's own time counts (a7ae3b0) | +20%, +24%, and +39% on a disturbed machine | 20 to 135 s | +10%; +13% |
+| Staggered tasks (ffcd099) | +3%, +18%, +19%, +23% | 23 to 151 s | |
+| An allowance of 5% for the median (c6741e8) | [The final runs](../docs/performance/ingest.md) | | |
+
+We had trusted the model, and watching the real pace for one minute showed two faults that it lacked.
+
+- **The rate had run away to 217,000,** where the build used 1,400. A folder answers a small read in microseconds, so the window stayed at one request, and went on
+  reporting that the pace was the limit. No cut could matter from there. The window now assumes at least 1 ms, and a rate that is hardly used does not grow.
+- **The measure was too kind.** It held times from the first minute, when the JVMs were still compiling, and from the benchmark's own lookups after each build, which
+  stalled writes for 200 ms. A whole build passed with no cut. Recent times now count when they are faster, and the p99 is bounded by the spread.
+
+Splitting each write into the call and the rest then showed that **most of the rise was in the writer,** on cores that the build never used: 2.7 ms of 3.2 at the median. It came
+and went with the build's speed, so it is probably the caches or the hardware threads that virtual cores share. The sequencer could not see it. A writer beside its store now reports that time too.
+
+Tasks that shared a rate evenly also ended their reads together, and then sorted on all four cores at once. With `--slots 2` a run gave +13%. Staggering gets that effect without a setting, though
+these runs are too few to show its gain alone.
+
+The worker under `SCHED_IDLE`, in place of nice 10, kept the call's p99 at +9% against +31%, but the write's only at +23% against +28%. We left it, since any busy neighbour would then starve
+the worker's heartbeats.
+
+**The price is speed.** With no ingest these builds take about 15 s. The promise comes first, and nothing else kept it here. Writers on other machines, and stores apart, don't pay this price.
+
 ## Noise that was not ours
 
 - A server's heap that grew on a virtual machine stalled commits for 130 to 240 ms, first when the larger sidecars of a build came. The benchmark now
   touches its heaps at the start, and [a deployment should too](../docs/deployment.md).
 - On 2 cores, MinIO's garbage collector sets the p99. It pauses requests for 30 to 90 ms after about every 190 MB that it allocates: every 12 s under
   the standard ingest alone, and every second beside a build. Any further load on such a store so raises the p99.
+- One run stalled for 160 s, and then went on with every answer right. MinIO keeps deleted objects for five minutes, and nine dropped builds had most likely filled its 16 GB. The stall
+  ended when its second purge was due.
