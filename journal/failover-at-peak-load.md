@@ -18,10 +18,14 @@ varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak
 | `0d0cdf0` | 6 for data, 4 for uploads | 24 | 1.93 s | 1.40 s | 126 million | 137, 2,272 ms | Failed seven times. Stopped before its answers were judged. |
 | `0b700b7`'s changes, on `f919224` | 4 for data, 6 for uploads | 23 | 2.00 s | 0.99 s | 87 million | 26, 670 ms | Passed |
 | `1e7b4aa`'s changes, on `0b700b7` | 6 | 24 | 2.14 s | 0.86 s | 151 million | 39, 976 ms | Passed |
+| `1e7b4aa`, three servers | 4 for data, 6 for uploads | 24 | 2.40 s | 2.18 s | 110 million | 71, 4,681 ms | Failed four times |
 
 No judged answer was wrong. The fifth run changed both the code and the stores, so its gain cannot be divided between them. Its 0.99 s is a
 restarted server's first answer, just before the next fault; the next worst was 0.74 s. The sixth has the stores of the second, and passes where that failed. But
 its tail grew to the end, and further than the second's, so on those stores upkeep does not keep up with a takeover every 20 s.
+
+With three servers, two carry the load for the 20 s that a killed one needs to return on these machines. All four misses came 8 to 10 s after a kill,
+with the stalled server at 60 to 85% of its CPU. During the worst, its host took a third of that machine's time. They were not profiled.
 
 Before these, a run of `cd2cde9` with three workers and three MinIOs of 4 cores had commits resume within 2.7 s, and lookups collapse. No
 round of settling ever ended, and a restarted server took over 40 s to load its tail. That led to
