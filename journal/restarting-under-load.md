@@ -37,7 +37,22 @@ the benchmark's single client at other times.
 
 The sequencer marks its own replies, and does not name itself by URL, because clients may know the servers by other addresses. Behind a load balancer the mark does nothing.
 
+## Five full runs
+
+With the benchmark's windows unchanged, two of five full runs kept the promise and three missed it by seconds: see
+[the figures](../docs/performance/scale.md#a-long-build). A run passes if the backlog is gone within about six seconds of the end of the window that is left out, as that is 1% of the commits.
+
+The first run passed and the second missed, so I suspected the commits between them. They were not the cause. On the second machine, with a shorter build, the
+longest commit was 12.8 s at 987b63b and 13.4 s at 1e7b4aa. Each process's CPU showed why that machine is slow to recover. No core was idle from the restart on.
+In the first 11 s each server used about 15 core-seconds, a third of them in its compiler, and each worker 9. Even the workers, which load no table, needed 7.5 s to start.
+The sequencer then spent half its CPU on compiling for another 12 s.
+
+One thing is unexplained. The three misses were on machines whose memory had been touched beforehand, and the two passes on machines where it had not. That may be chance. I did not run more to find out.
+
 ## What is left
+
+A start is mostly loading and compiling classes. The options above that shorten it gave a fifth at most, and a backlog that outlasts the window needs half. Servers on machines of their own
+would not compete for cores as they start. That was not measured, since the benchmark can kill only nodes on its own machine.
 
 The bound is for each client. Two hundred separate jobs are bounded only by the servers' 512 places for commits. At the usual rate an outage of 8 s leaves
 about 50 writes waiting, not 2,000.
