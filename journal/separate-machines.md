@@ -118,11 +118,21 @@ from a slower baseline**. The reported curve uses them, as the first one did, an
 
 Workers of 8 cores were not tried again: 790 MB/s is less than their cores can use. [shape-of-the-backfill.md](shape-of-the-backfill.md#keeping-128-cores-busy) has the designs and task sizes that were timed on these machines.
 
+## The final curve
+
+The hosts were slower by then: the same builds cost about half as much CPU again, and a loop of Python took three times as long on the slowest worker as on the fastest. Small workers
+were chosen from the quarter-size runs, where they would have reached 66% for the key. At full size they reached 58%. In a traced build with no ingest their cores were saturated
+for the first 10 s of 20. Then the last sorts held up the second segment's merge for 2 s, and the last merges took 2 s more with most slots empty. Unequal machines make both waits longer.
+
+Three things could shorten them, and none is built: tasks sized by each worker's speed, cutting a segment's ranges before its last pieces exist, and splitting a slow task where
+now it is copied.
+
 ## Not fixed
 
 - **The last slow tasks.** On 478 workers, 90% of the rows were sorted after 33 s and the rest after 90 s. Many workers could not reach one of the
   stores then, which a second copy of a task may not cure.
-- **Import reads footers on one server**, 22,889 of them in 10 to 19 s.
+- **Pacing still holds some builds back** on stores apart from ingest. At least two of twenty were, though the write p99 rose by only 4% over all.
+- **Import reads footers on one server**, 22,889 of them in 9 to 23 s.
 - **A large cold lookup slows the commits of its server.** With a single server of 4 cores, a postcode of 10,000 rows read 450 MB/s for some seconds, and writes took 160 ms meanwhile.
 
 In the run with 527 workers every worker that settled read each commit's keys, and nodes exited if the store was out of reach at their start. Both are mended (a243169, d005332), but that run was not repeated.
