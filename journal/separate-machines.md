@@ -120,7 +120,7 @@ Workers of 8 cores were not tried again: 790 MB/s is less than their cores can u
 
 ## The final curve
 
-The hosts were slower by then: the same builds cost about half as much CPU again, and a loop of Python took three times as long on the slowest worker as on the fastest. Small workers
+The hosts were probably slower by then: the same builds cost about 40% more CPU, and a loop of Python took three times as long on the slowest worker as on the fastest. Small workers
 were chosen from the quarter-size runs, where they would have reached 66% for the key. At full size they reached 58%. In a traced build with no ingest their cores were saturated
 for the first 10 s of 20. Then the last sorts held up the second segment's merge for 2 s, and the last merges took 2 s more with most slots empty. Unequal machines make both waits longer.
 
