@@ -15,10 +15,10 @@ a run's directory, its block, the vector, the footer, the page indexes and the p
 
 The first three changes were measured only together.
 
-**The head start** runs the lookup on the known state while the log's end is confirmed. The obvious design returns that answer if
-nothing has changed. But at 6.7 commits a second something usually has, and deciding that a commit cannot affect an answer would
-be a second rule of liveness. So the early answer is always thrown away. The two runs share only reads of immutable bytes, and
-the real one is the same code as ever. We had feared that this doubles a cold server's reads; sharing loads in flight avoids that.
+**The head start** runs the lookup on the known state while the log's end is confirmed. Deciding that a commit cannot affect an answer would
+be a second rule of liveness, so the early answer stands only if the confirmed state is the very same one. On a slow store it seldom is, and the two runs share only
+reads of immutable bytes. At first the early answer was always thrown away, on another thread, which doubled the CPU on a fast store. Now it runs on the lookup's own.
+We had feared that it doubles a cold server's reads; sharing loads in flight avoids that.
 
 **Runs that the tail stands in for.** A record key that the tail lacks cannot be in a run of unsettled commits. Those are most
 runs, and the newest, so the least likely to be cached. Leaving them out also ended the scans of stragglers' files.
@@ -45,15 +45,51 @@ Without the queue the servers spent 28 ms of CPU on each lookup, and with it 5. 
 where a postcode's fetches want hundreds of reads at once, so `MissGate` follows the store's latency. A miss that has waited asks
 the cache again. Lookups still wait for seconds while the caches fill: nothing makes a store of 2 cores answer 5,000 reads a second.
 
+## Servers that stayed slow
+
+On fresh machines an overloaded server had 3,300 runnable threads, which left its compiler next to no CPU, so its code stayed interpreted and it stayed overloaded. `Turns` lets two lookups for each
+core compute at once. A bound on requests would not do, because lookups mostly wait for the store. On MinIO, with the head start and hedging of the same change, the p99 of the first 20 s fell
+from 1.9, 2.1 and 18 s (`cd2cde9`) to 0.8, 0.8 and 0.9 s (`a615629`). One later start, at `02a2c38`, still took 15 s.
+
+The changes bought nothing on a warm folder store. By turns with `cd2cde9`, three runs each:
+
+| | `cd2cde9` | After |
+| --- | ---: | ---: |
+| `billion` (`3017e24`): p99 of nine windows, median and range | 3.8 (3.0 to 5.3) | 4.0 (3.4 to 5.6) |
+| The longest lookup when the sequencer freezes, s | 1.3 to 1.5 | 1.6 to 1.9 |
+| `wide` (`b1c0f7a`): p99 of the worse window | 12 to 27 | 14 to 23 |
+
+A freeze is felt for a second or two longer than before. We have not found why.
+
 ## Warm lookups on MinIO
 
-MinIO now carries 5,000 lookups a second, where `dcafee3` fell behind (p50 109 to 334 ms). But the p50 is 7 ms and the p99 at best 19,
-against a goal of 10. The limit is the confirmation. A server makes about 330 a second, so each takes 3 ms, and a read waits for one and a half
-before it starts. The hops to other servers' caches bring the CPU to 1.5 ms a lookup, against 0.7 on a folder, so that
-three servers of 4 cores have little to spare.
+The goal is a p99 of 10 ms at 5,000 a second, and it is missed. A confirmation is two requests in a row. A server makes about 370 a second, so each takes 2.7 ms, and a read
+waits for one and a half. In a profile those requests took 31% of a server's CPU, and the 2% of lookups that met a new commit then waited 5 ms more for its keys.
+Each pair below ran by turns, three times, on an idle machine of 32 vCPUs:
+
+| `lookups.sh minio` | p50 | p99 between rounds of upkeep | p99 with a round | CPU ms |
+| --- | ---: | ---: | ---: | ---: |
+| `cd2cde9` | 5.9 to 7.4 | 16 to 18, and once 213 | 44 to 68 (the first) | 1.3 to 1.5 |
+| `a615629`: a head start that is kept, slots hedged sooner, turns | 5.0 to 7.1 | 13 to 24 | 28 to 139 (the first) | 1.4 to 1.7 |
+| **`02a2c38`: and copies of blocks, on disks of 12 GiB; keys read during the confirmation** | 4.8 to 6.1 | 12 to 18 | 24 to 36 (the second) | 1.1 to 1.3 |
+| The same, with reads past the SDK's pipeline | 3.3 to 4.6 | 8.6 to 15 | 14 to 25 (the second) | 1.0 to 1.3 |
+
+So the changes that we kept gain little in a warm p99: the median of one window went from 16.5 to 15.7 and then 14.0.
+
+**Reads past the SDK's pipeline** were the best single change: that median fell to 9.6, and the p99 of starting servers from 1.3 s to 0.6. The first attempt
+used only the SDK's signer and connections, and anything but a plain answer was repeated through the SDK. We dropped it all the same. It is a second way to send a request with a fallback around it, in the
+code on which freshness rests. It cannot serve AWS itself, where only the SDK finds a bucket's host and region, and where 30 ms a request hide the gain. And half the windows
+still missed the goal. The run was of `6b76b0b`'s code on `02a2c38`; `3017e24` is a tidier form.
+
+**Copies.** A hop to a block's keeper cost 0.3 ms of CPU a lookup. Copying while the disk has room would help only a new server, since ingest fills any disk in time. So a block
+is copied after eight requests within a window of half the disk, which a table too large for one disk seldom reaches. The copy comes from the keeper, so the store sees none of it.
+
+**Rounds of upkeep** are the larger miss. On two servers of 2 cores, the p99 of a second rose from 10 to between 40 and 460 for ten seconds of every 75. A profile of the first round
+showed lookups waiting for new vectors and runs, and the compiler taking a quarter of a core. Loading a round's outputs before they are needed is untried.
 
 | Option | Result |
 | --- | --- |
 | Overtake after 0.5 ms, and always take a head start | Built. It saturated the servers: p50 142 and 2,233 ms, against 13 and 9.5 just before. The host was short of CPU in both runs, and more so in this one. |
+| Confirm without hedging, to save four changes of thread | Built on top of the direct reads, and run on two small machines. p50 fell by 0.4 and 0.6 ms, but p99 rose from 12 and 13 to 13 and 18. |
 | Read the slot and the boundary at the same time | Wrong: the boundary could be read before it is raised, and the slot after it is deleted. |
 | Ask the sequencer, which holds a lease | No request to the store, but a right answer would rest on clocks. Not built. |

@@ -30,4 +30,22 @@ Low tiers still wait for four runs: there a rewrite is frequent, and the runs ar
 
 Once upkeep yielded to ingest, a soak ended with 12 million keys, 80,000 commits, unsettled. The floor of upkeep's pace rose only when the tail had many
 *keys*, but a round's requests follow its *commits*: the same mistake as [the pause that fed itself](settling.md#the-pause-that-fed-itself). Both now use one measure.
-The cause is from reading, and the worker had only 2 cores; no soak has finished since the change.
+The cause is from reading. The soaks below, also with a worker of 2 cores, kept up.
+
+## Four soaks
+
+A soak with everything on 8 shared cores had a p99 of 3.3 and then 5.5 ms (1.66), with 5.8 and 6.8 index reads a lookup. An older table has more tiers, and a key is in only one or two.
+So a server now makes a Bloom filter of a hash run once lookups have read about as much of it as that takes. Filters stored in the runs would have changed the format, and cost every build 2 bytes
+an entry. Reads fell to 2.2 and 2.9. Their ratio rose, to 1.3, so filters lower the cost and do not stop its growth.
+
+Each node also got cores of its own, so the better p99 cannot be put down to the filters. Late over early, one run each:
+
+| Commit, seed | p99, ms | Index reads | Runs | Unsettled keys | Live heap | Restart |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `a615629`, 1 | 0.98 (1.4 to 1.4) | 1.35 | 0.54 | 1.22 | 1.21 | 1.13 |
+| `02a2c38`, 2 | 0.69 (5.5 to 3.8) | 1.29 | 0.99 | 1.40 | 1.20 | 0.98 |
+| `3017e24`, 3 | 1.45 (5.4 to 7.8) | 1.31 | 0.77 | **1.52** | 1.22 | 1.07 |
+| `b1c0f7a`, 4 | 0.81 (6.8 to 5.5) | 1.21 | 1.18 | **1.58** | 1.17 | 1.13 |
+
+The p99 follows the host's other load more than the table's age. The tail is longer late in every run. Our guess is that a round of settling takes longer, as
+the table has grown from 50 to 65 million rows and a round reads all its keys; we did not time the rounds.

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/lookups.md. It needs 32 cores, and 120 GB of memory for "billion" and "wide".
+# Runs one experiment of docs/performance/lookups.md. "billion", "wide" and "minio" need 32 cores and 120 GB of memory,
+# and the others 8 cores and 32 GB.
 # Usage: lookups.sh billion|wide|minio|delay|soak|standing|settling|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -12,6 +13,12 @@ mkdir -p "$dir"
 on_cluster() {
   taskset -c 18-31 "$tidemark" bench "$@" --dir "$dir" --servers 3 --server-cpus 0-3/4-7/8-11 --cpus 12-17 \
     --server-heap-mib 4096 --server-jvm=-Xms4g --worker-heap-mib 6144
+}
+
+# The benchmark has the last two of eight cores. Heaps are touched at the start, which is slow on a virtual machine.
+on_eight_cores() {
+  TIDEMARK_JAVA_OPTS="-Xms4g -Xmx4g -XX:+AlwaysPreTouch" taskset -c 6-7 "$tidemark" bench "$@" --dir "$dir" \
+    --server-heap-mib 2048 --server-jvm=-Xms2g --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 3072
 }
 
 generate() {
@@ -37,14 +44,16 @@ case $experiment in
     ;;
   delay)
     generate --rows 100000000
-    on_cluster lookup --store-delay --data "$dir/data" --rows 100000000 --keys-per-second 5000 \
-      --postcodes-per-second 0 --warm-seconds 0 --lookup-seconds 20 --windows cold
+    on_eight_cores lookup --servers 3 --server-cpus 0-1/2-3/4-5 --cpus 6-7 --store-delay --data "$dir/data" \
+      --rows 100000000 --keys-per-second 5000 --postcodes-per-second 0 --warm-seconds 0 --lookup-seconds 20 \
+      --windows cold,cold,cold
     ;;
   soak)
     # The standard ingest in miniature: a sixtieth of the rows, and time 7.5 times as fast.
-    on_cluster soak --rows 50000000 --rate 7.5 --rush 10 --rows-per-commit 150 --retain-seconds 8 --hold-seconds 16 \
+    on_eight_cores soak --servers 2 --server-cpus 0-1/2-3 --cpus 4-5 --worker-jvm=-Xms3g --worker-jvm=-XX:+AlwaysPreTouch \
+      --rows 50000000 --rate 7.5 --rush 6 --rows-per-commit 150 --retain-seconds 8 --hold-seconds 16 \
       --node-arg=--set=upkeep_millis=8000 --node-arg=--set=small_run_rows=4369 --node-arg=--cache-mib=64 \
-      --keys-per-second 2000 --postcodes-per-second 0 --lookup-seconds 24 "$@"
+      --keys-per-second 1000 --postcodes-per-second 0 --lookup-seconds 24 "$@"
     ;;
   standing)
     "$tidemark" bench soak --dir "$dir" --data "$dir/data" --rows 100000000 --server-heap-mib 1536 \
