@@ -68,8 +68,8 @@ that use shared stores (e29b8ae). And beside upkeep that had to run flat out, a 
 
 ## One machine at the standard rate
 
-This is the hardest case. A write takes under 20 ms and its idle p99 is only half as much again, so 3 to 6 ms break the promise. The writers' own index entries take 1 to 2 of
-those. The server and the worker share 4 cores, and the writers have 2 of the same machine. Each figure is one run of 1,000 to 3,000 commits a window. Each row adds to the one above.
+This is the hardest case. A write on a folder takes 11 to 21 ms and its idle p99 is 22 to 40, so 4 to 8 ms break the promise. The writers' own index entries take 1 to 2 of
+those. The server and the worker share 4 cores, and the writers have 2 of the same machine. Each figure is one run of 1,100 to 3,200 commits a window. Each row adds to the one above.
 
 | Narrow table | Folder: rise of the write p99 | Its builds | MinIO of 2 and 4 cores |
 | --- | --- | --- | --- |
