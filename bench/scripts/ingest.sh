@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/ingest.md. It needs 14 cores, 35 GB of memory and 50 GB of disk.
+# Runs one experiment of docs/performance/ingest.md. It needs 14 cores, 50 GB of memory and 50 GB of disk.
 # Usage: ingest.sh narrow|wide folder|minio 1|10 [more flags of the benchmark, such as --store-delay]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -9,7 +9,9 @@ table=$1 store=$2 rate=$3
 shift 3
 mkdir -p "$disk" "$memory"
 # A virtual machine can take 200 ms to hand a growing heap its next pages, which would pass for the build's doing.
-export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms3g -Xmx3g -XX:+AlwaysPreTouch}
+export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms6g -Xmx6g -XX:+AlwaysPreTouch}
+# MinIO keeps deleted objects for five minutes, and dropped indexes would fill its memory.
+export MINIO_API_DELETE_CLEANUP_INTERVAL=20s
 
 # The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
 # The lookups after each build are few and short, since long ones would disturb the writes around them.
