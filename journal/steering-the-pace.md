@@ -96,7 +96,11 @@ these runs are too few to show its gain alone.
 The worker under `SCHED_IDLE`, in place of nice 10, kept the call's p99 at +9% against +31%, but the write's only at +23% against +28%. We left it, since any busy neighbour would then starve
 the worker's heartbeats.
 
-**The price is speed.** With no ingest these builds take about 15 s. The promise comes first, and nothing else kept it here. Writers on other machines, and stores apart, don't pay this price.
+**The price is speed.** With no ingest these builds take about 15 s. And it did not buy the promise: the final runs gave +21% and +24%. Among these noisy runs the writer's own time
+shows no clear gain on a folder. We kept it because the slow builds of one run that we examined had the lower latencies, and the promise comes first. Writers on other machines, and stores apart, don't pay this price.
+
+In two runs, about half of the slowest writes were in the first build, when every process was still compiling. In one, most others came about five minutes apart, as upkeep's rounds do, and each time in a
+build. Neither follows the build's pace, so those two are the next things to try.
 
 ## Noise that was not ours
 
@@ -105,4 +109,4 @@ the worker's heartbeats.
 - On 2 cores, MinIO's garbage collector sets the p99. It pauses requests for 30 to 90 ms after about every 190 MB that it allocates: every 12 s under
   the standard ingest alone, and every second beside a build. Any further load on such a store so raises the p99.
 - One run stalled for 160 s, and then went on with every answer right. MinIO keeps deleted objects for five minutes, and nine dropped builds had most likely filled its 16 GB. The stall
-  ended when its second purge was due.
+  ended when its second purge was due. So did one of 35 s in another run, and with quicker purges that experiment had none.
