@@ -32,7 +32,7 @@ Once upkeep yielded to ingest, a soak ended with 12 million keys, 80,000 commits
 *keys*, but a round's requests follow its *commits*: the same mistake as [the pause that fed itself](settling.md#the-pause-that-fed-itself). Both now use one measure.
 The cause is from reading. The soaks below, also with a worker of 2 cores, kept up.
 
-## Four soaks
+## Five soaks
 
 A soak with everything on 8 shared cores had a p99 of 3.3 and then 5.5 ms (1.66), with 5.8 and 6.8 index reads a lookup. An older table has more tiers, and a key is in only one or two.
 So a server now makes a Bloom filter of a hash run once lookups have read about as much of it as that takes. Filters stored in the runs would have changed the format, and cost every build 2 bytes
@@ -46,6 +46,9 @@ Each node also got cores of its own, so the better p99 cannot be put down to the
 | `02a2c38`, 2 | 0.69 (5.5 to 3.8) | 1.29 | 0.99 | 1.40 | 1.20 | 0.98 |
 | `3017e24`, 3 | 1.45 (5.4 to 7.8) | 1.31 | 0.77 | **1.52** | 1.22 | 1.07 |
 | `b1c0f7a`, 4 | 0.81 (6.8 to 5.5) | 1.21 | 1.18 | **1.58** | 1.17 | 1.13 |
+| `c6741e8`, 5 | **1.53** (7.1 to 10.9) | 1.41 | 1.12 | 1.11 | 1.19 | 1.42 |
 
-The p99 follows the host's other load more than the table's age. The tail is longer late in every run. Our guess is that a round of settling takes longer, as
-the table has grown from 50 to 65 million rows and a round reads all its keys; we did not time the rounds.
+The p99 follows the host's other load more than the table's age. The tail is longer late in every run. We guessed that rounds take longer as the table grows
+from 50 to 65 million rows, and sampled the tail each second in the fifth run. It is a sawtooth. Its period was 20 to 28 s at the early stage and 24 s at the late one, and its peaks were about 200,000 keys
+at both, so there it did not grow. But the first tooth after the rush lasted 42 s and reached 400,000, since the pause after a round follows that round's length. A mean over 24 s holds only one tooth, so one slow
+round moves it by half. That run shared its machine with a long build, which killed and restarted five nodes at about the time of the late stage.
