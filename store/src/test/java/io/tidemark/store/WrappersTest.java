@@ -50,16 +50,7 @@ class WrappersTest extends StoreContract {
     @Test
     void aHedgeAnswersWhileTheFirstReadHangs() {
         AtomicInteger attempts = new AtomicInteger();
-        ObjectStore hangsOnce = new ForwardingStore(new MemoryStore()) {
-            @Override
-            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-                if (kind == RequestKind.READ && attempts.incrementAndGet() == 1) {
-                    scheduler.sleep(Duration.ofMinutes(1));
-                    throw new AssertionError("no hedge answered");
-                }
-                return request.get();
-            }
-        };
+        ObjectStore hangsOnce = hanging(RequestKind.READ, 1, attempts);
         hangsOnce.put("a", bytes(9));
         assertThat(new HedgedStore(hangsOnce, scheduler).read(new Slice("a", 0, 9)))
                 .isEqualTo(bytes(9));
@@ -68,17 +59,7 @@ class WrappersTest extends StoreContract {
 
     @Test
     void aSlotOfALogIsAskedForAgainWhileItsHedgeHangsToo() {
-        AtomicInteger attempts = new AtomicInteger();
-        ObjectStore hangsTwice = new ForwardingStore(new MemoryStore()) {
-            @Override
-            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-                if (kind == RequestKind.GET && attempts.incrementAndGet() <= 2) {
-                    scheduler.sleep(Duration.ofMinutes(1));
-                    throw new AssertionError("no hedge answered");
-                }
-                return request.get();
-            }
-        };
+        ObjectStore hangsTwice = hanging(RequestKind.GET, 2, new AtomicInteger());
         hangsTwice.put("log/t/slots/1", bytes(9));
         assertThat(new HedgedStore(hangsTwice, scheduler).get("log/t/slots/1")).isEqualTo(bytes(9));
     }
@@ -134,5 +115,19 @@ class WrappersTest extends StoreContract {
         Collections.sort(millis);
         assertThat(millis.get(50_000)).isBetween(29L, 31L);
         assertThat(millis.get(99_000)).isBetween(145L, 155L);
+    }
+
+    /** A store whose first requests of one kind never answer. */
+    private ObjectStore hanging(RequestKind hangingKind, int times, AtomicInteger attempts) {
+        return new ForwardingStore(new MemoryStore()) {
+            @Override
+            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                if (kind == hangingKind && attempts.incrementAndGet() <= times) {
+                    scheduler.sleep(Duration.ofMinutes(1));
+                    throw new AssertionError("no hedge answered");
+                }
+                return request.get();
+            }
+        };
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,29 +248,29 @@ class GovernorTest {
         }
     }
 
-    /** Returns the mean load. */
     private double build(int seconds, DoubleUnaryOperator slowdownOfLoad) {
-        double sum = 0;
-        int writes = 0;
-        for (long end = now + seconds * 1000 * MILLI; now < end; writes++) {
-            governor.running(0, SLOTS, now);
+        return meanLoad(seconds, slowdownOfLoad, () -> {
             double allowed = governor.pace(now).build() * SLOTS;
             double used = Math.min(DEMAND, allowed);
             governor.used(Lane.BUILD, new StoreUse(used / allowed, true, false), now);
-            write(slowdownOfLoad.applyAsDouble(used));
-            sum += used;
-        }
-        return sum / writes;
+            return used;
+        });
     }
 
     /** As {@link #build}, on stores that no commit uses. */
     private double buildApart(int seconds, DoubleUnaryOperator slowdownOfLoad) {
+        return meanLoad(seconds, slowdownOfLoad, () -> {
+            governor.used(Lane.BUILD, new StoreUse(0, false, true), now);
+            return Math.min(DEMAND, governor.pace(now).apartOf(Lane.BUILD) * SLOTS);
+        });
+    }
+
+    private double meanLoad(int seconds, DoubleUnaryOperator slowdownOfLoad, DoubleSupplier work) {
         double sum = 0;
         int writes = 0;
         for (long end = now + seconds * 1000 * MILLI; now < end; writes++) {
             governor.running(0, SLOTS, now);
-            governor.used(Lane.BUILD, new StoreUse(0, false, true), now);
-            double used = Math.min(DEMAND, governor.pace(now).apartOf(Lane.BUILD) * SLOTS);
+            double used = work.getAsDouble();
             write(slowdownOfLoad.applyAsDouble(used));
             sum += used;
         }
