@@ -31,7 +31,7 @@ At the standard rate [it was needed after all](#one-machine-at-the-standard-rate
 ## The controller
 
 The old one let writes be 10% slower before it called them slow, and cut little for a stall. It so settled where the p99 was a third higher. A benchmark run
-takes ten minutes and its p99 moves by a fifth, so we tuned the steps on a model of a store, as `GovernorTest` has it.
+takes ten minutes and its p99 moves by a fifth, so we tuned the steps on a throw-away model of a store, like the one in `GovernorTest`.
 
 | Modelled harm | Rise of the p99 at 6.7 and 67 writes a second: old | New |
 | --- | --- | --- |
@@ -80,7 +80,17 @@ those. The server and the worker share 4 cores, and the writers have 2 of the sa
 | Staggered tasks (ffcd099) | +3%, +18%, +19%, +23% | 23 to 151 s | |
 | An allowance of 5% for the median (c6741e8) | [The final runs](../docs/performance/ingest.md) | | |
 
-We had trusted the model, and watching the real pace for one minute showed two faults that it lacked.
+The model chose the floor. With a build that could use 1,500 a second, 6.7 writes a second and 30 seeds, the other steps only traded one harm for another, or for speed:
+
+| Option | Rise of the p99: shared CPU, queue, stalls | Speed that a harmless build keeps |
+| --- | --- | --- |
+| The old floor | +25%, +22%, +67% | 96% |
+| **A third of it** | +17%, +12%, +28% | 94% |
+| And every cut counts towards ending a rush, while usual writes wear the sum down | +16%, +12%, +21% | 77% |
+| That, with a new rush after 40 s | +20%, +16%, +41% | 91% |
+| That, with half as much growth again in its place | +19%, +15%, +30% | 88% |
+
+We had trusted the model too far, and watching the real pace for one minute showed two faults that it lacked.
 
 - **The rate had run away to 217,000,** where the build used 1,400. A folder answers a small read in microseconds, so the window stayed at one request, and went on
   reporting that the pace was the limit. No cut could matter from there. The window now assumes at least 1 ms, and a rate that is hardly used does not grow.
