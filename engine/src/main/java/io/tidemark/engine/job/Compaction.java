@@ -4,8 +4,13 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.CompactFiles;
+import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
@@ -14,6 +19,7 @@ import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +49,7 @@ final class Compaction {
         try (Job job = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
             TableSpec table = job.snapshot().spec();
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+            TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
             long limit = effort == Effort.BACKGROUND
                     ? (long) BACKGROUND_TASKS_PER_SLOT
                             * Math.max(1, term.board().slots())
@@ -51,6 +58,7 @@ final class Compaction {
                     .limit(limit)
                     .map(inputs -> job.run(
                                     new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
+                            .thenCompose(written -> withLaterIndexes(job, written, additions))
                             .thenCompose(written -> job.record(new Compacted(
                                     job.pin(),
                                     inputs.stream().map(DataFile::id).toList(),
@@ -64,6 +72,24 @@ final class Compaction {
             unreadable.add(damage.location());
             throw damage;
         }
+    }
+
+    /** A round can outlast a whole build. Without this its files would be debt, which lookups read directly. */
+    private CompletableFuture<Part> withLaterIndexes(Job job, Part written, TaskGroup group) {
+        ParquetSource data = written.data();
+        Optional<IndexSpec> lacking = term.state().spec().indexes().stream()
+                .filter(index -> !written.entries().containsKey(index.id()))
+                .findFirst();
+        if (data == null || lacking.isEmpty()) {
+            return CompletableFuture.completedFuture(written);
+        }
+        IndexSpec index = lacking.get();
+        return job.run(new IndexFiles(index, List.of(data), IndexFiles.Purpose.LATER_FILES, job.output()), group)
+                .thenCompose(shards -> {
+                    Map<Long, List<Shard>> entries = new TreeMap<>(written.entries());
+                    entries.put(index.id(), shards.list());
+                    return withLaterIndexes(job, new Part(data, null, entries), group);
+                });
     }
 
     private List<List<DataFile>> choose(TableState state, Effort effort) {

@@ -272,6 +272,36 @@ class RaceReportsTest {
     }
 
     @Test
+    void aCompactionThatBeganBeforeThePlanBringsNoDebt() {
+        Story.tell(TAGGED, story -> {
+            story.write(row(1, "a"));
+            story.write(row(2, "a"));
+            Hold compactor = story.hold(Story.workerStores(".parquet"));
+            CompletableFuture<Long> compaction = story.meanwhile(operator -> operator.execute(new Compact(false)));
+            story.reach(compactor);
+            story.build(Layout.SORTED, "tag");
+            story.build(Layout.HASH, "id");
+            long paidUp = story.state().instant();
+
+            compactor.release();
+            story.outcomeOf(compaction);
+
+            assertThat(story.state().files().live().files()).isOne();
+            assertThat(story.cluster
+                            .oracle()
+                            .anyStateSince(
+                                    paidUp,
+                                    state -> state.indexes().values().stream()
+                                            .anyMatch(index ->
+                                                    !index.coverage().debt().isEmpty())))
+                    .as("debt at some instant")
+                    .isFalse();
+            assertThat(story.equalTo("tag", "a")).containsExactly(1, 2);
+            assertThat(story.equalTo("id", 2)).containsExactly(2);
+        });
+    }
+
+    @Test
     void report11ADeleteCommitsWhileItsRowIsBeingCompacted() {
         Story.tell(TAGGED, story -> {
             story.build(Layout.SORTED, "tag");
