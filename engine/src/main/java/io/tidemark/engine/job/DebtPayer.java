@@ -1,6 +1,5 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.engine.task.Lane;
@@ -11,40 +10,28 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Covers the files that came without entries for one index. */
 final class DebtPayer {
-    private static final Duration SET_ASIDE_TIME = Duration.ofMinutes(1);
-
     private final Term term;
     private final IndexSpec index;
     private final TaskGroup quick = new TaskGroup(Lane.QUICK);
     private final TaskGroup large = new TaskGroup(Lane.UPKEEP);
     // One unreadable file must not keep the others of its task in debt.
-    private final Map<String, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
+    private final SetAside unreadable;
 
     DebtPayer(Term term, IndexSpec index) {
         this.term = term;
         this.index = index;
+        this.unreadable = new SetAside(term.scheduler());
     }
 
     void payInBackground() {
-        unreadableSinceNanos
-                .values()
-                .removeIf(since -> term.scheduler().since(since).compareTo(SET_ASIDE_TIME) > 0);
-        try {
-            pay(
-                    Term.PATIENCE,
-                    file -> !unreadableSinceNanos.containsKey(file.source().location()));
-        } catch (DamagedObjectException damage) {
-            unreadableSinceNanos.put(damage.location(), term.scheduler().nanoTime());
-            throw damage;
-        }
+        unreadable.watch(
+                () -> pay(Term.PATIENCE, file -> !unreadable.has(file.source().location())));
     }
 
     void payNow() {

@@ -25,20 +25,23 @@ final class Packing {
 
     private final Term term;
     private final Rounds turns;
+    private final SetAside unreadable;
     /** No pack may reach across the end of a round, or neither round could use it. */
     private volatile long roundEnd;
 
     Packing(Term term) {
         this.term = term;
         this.turns = new Rounds(term, Duration.ZERO);
+        this.unreadable = new SetAside(term.scheduler());
     }
 
     /** Writes the packs that are full. */
     void keepUp() {
-        if (!fullPacks().isEmpty()) {
-            turns.run(
-                    () -> write(fullPacks().stream().limit(MOST_PACKS_PER_TURN).toList(), Effort.BACKGROUND));
-        }
+        unreadable.watch(() -> {
+            if (!nextTurn().isEmpty()) {
+                turns.run(() -> write(nextTurn(), Effort.BACKGROUND));
+            }
+        });
     }
 
     /** Chooses the end of a round, packs what comes before it, and returns it. */
@@ -62,6 +65,15 @@ final class Packing {
 
     private List<List<TailCommit>> wantedBy(Tail tail, long end) {
         return worthwhile(candidates(tail, tail.settledThrough(), end));
+    }
+
+    private List<List<TailCommit>> nextTurn() {
+        return fullPacks().stream()
+                .filter(group -> group.stream()
+                        .flatMap(commit -> commit.parts().stream())
+                        .noneMatch(keys -> unreadable.has(keys.slice().location())))
+                .limit(MOST_PACKS_PER_TURN)
+                .toList();
     }
 
     private List<List<TailCommit>> fullPacks() {
