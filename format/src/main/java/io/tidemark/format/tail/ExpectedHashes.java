@@ -1,9 +1,8 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.FifoMap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,7 +13,7 @@ final class ExpectedHashes {
 
     private final Function<KeysRef, long[]> read;
     private final Scheduler scheduler;
-    private final Map<KeysRef, CompletableFuture<long[]>> reads = new LinkedHashMap<>();
+    private final FifoMap<KeysRef, CompletableFuture<long[]>> reads = new FifoMap<>(TailLoader.MOST_EXPECTED);
 
     ExpectedHashes(Function<KeysRef, long[]> read, Scheduler scheduler) {
         this.read = read;
@@ -22,16 +21,13 @@ final class ExpectedHashes {
     }
 
     synchronized void expect(KeysRef keys) {
-        if (keys.count() <= MOST_KEYS) {
-            reads.computeIfAbsent(keys, unused -> scheduler.fork(() -> read.apply(keys)));
-            if (reads.size() > TailLoader.MOST_EXPECTED) {
-                reads.remove(reads.keySet().iterator().next());
-            }
+        if (keys.count() <= MOST_KEYS && !has(keys)) {
+            reads.put(keys, scheduler.fork(() -> read.apply(keys)));
         }
     }
 
     synchronized boolean has(KeysRef keys) {
-        return reads.containsKey(keys);
+        return reads.get(keys) != null;
     }
 
     /** Each read is given out once, so a failed one is not repeated to the next caller. */

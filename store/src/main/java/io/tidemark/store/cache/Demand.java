@@ -1,7 +1,7 @@
 package io.tidemark.store.cache;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.tidemark.core.FifoMap;
+import java.util.Objects;
 
 /**
  * Counts requests for the last few blocks that other servers were asked for. Reads that spread over many more blocks
@@ -10,23 +10,21 @@ import java.util.Map;
 final class Demand {
     private static final int REQUESTS_FOR_A_COPY = 8;
 
-    private final long mostBlocks;
-    // First in, first out. A cache that favours frequent keys would keep some until they reached any count.
-    private final Map<BlockId, Integer> requests = new LinkedHashMap<>();
+    // A cache that favours frequent keys would keep some until they reached any count.
+    private final FifoMap<BlockId, Integer> requests;
 
     Demand(long mostBlocks) {
-        this.mostBlocks = mostBlocks;
+        this.requests = new FifoMap<>(mostBlocks);
     }
 
     /** Counts one request. */
     synchronized boolean warrantsCopy(BlockId block) {
-        if (requests.merge(block, 1, Integer::sum) == REQUESTS_FOR_A_COPY) {
+        int count = Objects.requireNonNullElse(requests.get(block), 0) + 1;
+        if (count == REQUESTS_FOR_A_COPY) {
             requests.remove(block);
             return true;
         }
-        if (requests.size() > mostBlocks) {
-            requests.remove(requests.keySet().iterator().next());
-        }
+        requests.put(block, count);
         return false;
     }
 }
