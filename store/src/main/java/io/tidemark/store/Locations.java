@@ -24,11 +24,6 @@ public final class Locations {
         return isFileUri(location) || isS3Uri(location);
     }
 
-    /** Empty unless the location is an S3 URI. */
-    public static String bucketOf(String location) {
-        return isS3Uri(location) ? location.split("/", 4)[2] : "";
-    }
-
     public static String asFolder(String location) {
         return location.endsWith("/") ? location : location + "/";
     }

@@ -14,6 +14,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.cache.DiskCache;
+import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
@@ -121,8 +122,9 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     private MissGate gateOf(Excerpt excerpt, Scheduler scheduler) {
+        String uri = inner.uriOf(excerpt.extent().location());
         return gates.computeIfAbsent(
-                Locations.bucketOf(inner.uriOf(excerpt.extent().location())),
+                Locations.isS3Uri(uri) ? S3Address.parse(uri).bucket() : "",
                 _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD));
     }
 
