@@ -16,10 +16,13 @@ import java.util.stream.Collectors;
 
 /** Works out each node's name, port and command. */
 final class ClusterPlan {
-    /** Below the ports of outgoing connections, one of which could otherwise take a dead node's port. */
-    private static final int FIRST_PORT = 15_000;
+    /**
+     * Below the ports of outgoing connections, one of which could otherwise take a starting or dead node's port. Those
+     * begin at 32,768 on stock Linux, but at 16,000 in some containers and virtual machines.
+     */
+    private static final int FIRST_PORT = 10_000;
 
-    private static final int LAST_PORT = 32_000;
+    private static final int LAST_PORT = 15_999;
     private static final long NURSERY_MIB_PER_SLOT = 64;
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -31,7 +34,7 @@ final class ClusterPlan {
 
     private final ClusterOptions options;
     private final Machine machine;
-    private int nextPort = new Random().nextInt(FIRST_PORT, LAST_PORT - 2000);
+    private int nextPort = new Random().nextInt(FIRST_PORT, LAST_PORT - 1000);
 
     ClusterPlan(ClusterOptions options, Machine machine) {
         this.options = options;
