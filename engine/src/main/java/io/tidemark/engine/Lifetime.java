@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,15 @@ public final class Lifetime {
                 pause(pause);
             }
         });
+    }
+
+    /** Work that outlives this loses its store and transport under it, which is no bug. */
+    public <R> R excusedAtEnd(Supplier<R> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            throw alive() ? e : ErrorCode.UNAVAILABLE.error("This node is stopping", e);
+        }
     }
 
     /** Logs a failure and returns false, for work that will be tried again. */

@@ -98,8 +98,8 @@ final class ServerLink {
 
     private void runAndReport(Message.Assignment assignment) {
         try {
-            Supplier<Result> work = () ->
-                    Result.of(() -> lanes.run(url, assignment.lane(), Smile.read(assignment.task(), Task.class)::run));
+            Supplier<Result> work = () -> Result.of(() -> lifetime.excusedAtEnd(
+                    () -> lanes.run(url, assignment.lane(), Smile.read(assignment.task(), Task.class)::run)));
             report(new Message.Report(
                     worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
         } finally {
