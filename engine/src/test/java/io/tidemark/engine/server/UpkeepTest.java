@@ -13,9 +13,11 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Commit;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.task.TakeSurvey;
 import io.tidemark.engine.worker.Worker;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
@@ -26,10 +28,12 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailPack;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +45,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +64,7 @@ class UpkeepTest {
     private final Queue<Slice> readStarts = new ConcurrentLinkedQueue<>();
     private final Map<String, CompletableFuture<?>> heldBack = new ConcurrentHashMap<>();
     private final Map<Long, Long> model = new HashMap<>();
+    private final AtomicInteger surveys = new AtomicInteger();
     private final Random random = new Random(1);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
@@ -137,6 +143,43 @@ class UpkeepTest {
         assertThat(scan(server)).isEqualTo(model);
         server.execute("t", new Compact(false));
         assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void packingGoesOnPastADamagedKeySet() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(20, Retention.DEFAULT);
+        long firstCommit = server.table("t").tail().commits().firstKey();
+        String lost = keysOf(server, firstCommit).location();
+        store.delete(List.of(lost));
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
+        reads.clear();
+
+        for (int i = 0; i < 16; i++) {
+            write(server);
+        }
+        await().atMost(PATIENCE).until(() -> !server.table("t").tail().packs().isEmpty());
+
+        assertThat(reads).doesNotContain(lost);
+    }
+
+    @Test
+    void aSmallTableIsVerifiedOnTheWorkersWhileItsTailIsLong() {
+        Server server = startWithCommits(4, Retention.DEFAULT);
+        startWorkers(1);
+        server.execute("t", new CreateIndex(new IndexPlanned("plan", "by_version", List.of("version"), null, 0)));
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").index("by_version").ready());
+
+        server.reader("t").verify("by_version", null);
+        assertThat(surveys).hasPositiveValue();
+
+        server.execute("t", new Compact(false));
+        surveys.set(0);
+        server.reader("t").verify("by_version", null);
+        assertThat(surveys).hasValue(0);
     }
 
     @Test
@@ -268,9 +311,15 @@ class UpkeepTest {
     }
 
     private NodeContext context() {
-        Transport direct = (url, message, timeout) -> Optional.ofNullable(reachable.get(url))
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
-                .handle(message);
+        Transport direct = (url, message, timeout) -> {
+            byte[] reply = Optional.ofNullable(reachable.get(url))
+                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
+                    .handle(message);
+            if (new String(reply, StandardCharsets.ISO_8859_1).contains(TakeSurvey.class.getSimpleName())) {
+                surveys.incrementAndGet();
+            }
+            return reply;
+        };
         ObjectStore watched = new ForwardingStore(store) {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
