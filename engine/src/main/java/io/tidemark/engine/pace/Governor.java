@@ -128,7 +128,7 @@ public final class Governor {
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
             apart.adjust(verdict, startNanos, nowNanos);
         }
-        if (usual.addAndTellIfTooKind(nanos, undisturbed, ingest.writesPerSecond())) {
+        if (usual.addAndTellIfTooKind(nanos, undisturbed, ingest.writesPerSecond(), nowNanos)) {
             lanes.forEach(LaneRate::startOver);
         }
     }

@@ -10,6 +10,7 @@ final class LaneRate {
     private static final double CUT_IF_SLOW = 0.05;
     private static final double LEAST_CUT_IF_STALLED = 0.4;
     private static final double CUT_PER_DOUBLED_STALL = 2.5;
+    private static final double DEEP_CUT = 0.9;
     private static final double DEEPEST_CUT = 2.3;
     private static final int WRITES_PER_LONE_STALL = 100;
 
@@ -111,7 +112,12 @@ final class LaneRate {
     }
 
     private void cut(double step, long nowNanos) {
-        boolean rushed = eager && rush.isOn(nowNanos) && limiting(nowNanos) && rate > floor * NEAR_FLOOR;
+        boolean deep = step >= DEEP_CUT;
+        if (deep && !limiting(nowNanos)) {
+            // Cutting the part of a rate that is not used would change nothing.
+            rate = Math.max(floor, rate * LIMITING_SHARE);
+        }
+        boolean rushed = eager && rush.isOn(nowNanos) && (deep || limiting(nowNanos)) && rate > floor * NEAR_FLOOR;
         double most = rushed ? rush.cut(step, rate, nowNanos) : rate;
         rate = Math.max(floor, Math.min(most, rate * Math.exp(-step)));
     }

@@ -14,18 +14,22 @@ final class Rush {
     /** How far a rate rises before slow writes tell of it. */
     private static final double OVERSHOOT = 3;
     /** The harm may have passed by then. Each rush costs a few slow writes. */
-    private static final long PAUSE_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final long FIRST_PAUSE_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long LONGEST_PAUSE_NANOS = 8 * FIRST_PAUSE_NANOS;
 
     private double harm;
     private double harmlessRate;
     private long endNanos;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
 
     void begin() {
         harm = 0;
     }
 
     boolean isOn(long nowNanos) {
-        if (harm >= HARM && nowNanos - endNanos > PAUSE_NANOS) {
+        if (harm >= HARM && nowNanos - endNanos > pauseNanos) {
+            pauseNanos = Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
             begin();
         }
         return harm < HARM;

@@ -29,12 +29,13 @@ final class UsualLatency {
     private final RecentTimes lastUndisturbed = new RecentTimes(LEAST_SAMPLES);
     private final RecentTimes last = new RecentTimes(SAMPLES_OF_A_FALL);
     private final RecentTimes lastFew = new RecentTimes(LEAST_SAMPLES);
+    private final Bursts bursts = new Bursts();
     private long lastMedian;
     private RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
     private RecentTimes.@Nullable Quantiles usual;
 
     /** Returns whether the write shows that earlier ones were judged too kindly. */
-    boolean addAndTellIfTooKind(long nanos, boolean wasUndisturbed, double writesPerSecond) {
+    boolean addAndTellIfTooKind(long nanos, boolean wasUndisturbed, double writesPerSecond, long nowNanos) {
         RecentTimes.Quantiles before = usual;
         if (lastFew.add(nanos) % SAMPLES_BETWEEN_MEDIANS == 0) {
             lastMedian = lastFew.quantiles().p50();
@@ -44,9 +45,14 @@ final class UsualLatency {
             forget();
             return true;
         }
-        if (!wasUndisturbed) {
-            return false;
+        if (wasUndisturbed) {
+            bursts.pass(nanos, lastMedian, nowNanos).forEach(time -> addUndisturbed(time, writesPerSecond));
         }
+        return false;
+    }
+
+    private void addUndisturbed(long nanos, double writesPerSecond) {
+        RecentTimes.Quantiles before = usual;
         // Writes that stay slower when all has yielded have another cause, such as a store that others use too.
         if (lastUndisturbed.add(nanos) % LEAST_SAMPLES == 0
                 && before != null
@@ -56,7 +62,6 @@ final class UsualLatency {
             int recent = (int) Math.max(AMPLE_SAMPLES, writesPerSecond * RECENT_SECONDS);
             usual = undisturbed.quantiles().lowerOf(undisturbed.quantilesOfLast(recent));
         }
-        return false;
     }
 
     boolean known() {
@@ -68,7 +73,7 @@ final class UsualLatency {
         // A few samples have no p99 to speak of, so the tail is taken to be at least exponential. And one burst of
         // lookups must not excuse stalls for minutes.
         long spread = known.p90() - known.p50();
-        long p99 = Math.clamp(known.p99(), known.p90() + spread * 3 / 2, known.p90() + spread * 4);
+        long p99 = Math.clamp(known.p99(), known.p90() + spread * 3 / 2, known.p90() + spread * 3);
         // Index entries make every write a little slower, and no yielding changes that.
         long shift = Math.clamp(lastMedian - known.p50(), 0, (long) (MOST_SHIFT * known.p50()));
         return new Verdict(above(nanos - shift, known.p90(), MARGIN), (nanos - shift) / (p99 * MARGIN + NOISE_NANOS));

@@ -114,6 +114,15 @@ class GovernorTest {
     }
 
     @Test
+    void burstsThatComeAgainAndAgainAreNoExcuseEither() {
+        for (int round = 0; round < 20; round++) {
+            idle(5, 1);
+            idle(1, 6);
+        }
+        assertThat(build(60, used -> used > 1000 ? 3 : 1)).isLessThan(2000);
+    }
+
+    @Test
     void aCostThatYieldingDoesNotRemoveBecomesTheUsual() {
         idle(60, 1);
         build(60, used -> 2);
