@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A handle on an index, by name. */
 public final class Index {
+    private static final int PROGRESS_MILLIS = 500;
     private static final Duration FIRST_POLL = Duration.ofMillis(10);
     private static final Duration LAST_POLL = Duration.ofMillis(200);
 
@@ -38,9 +39,7 @@ public final class Index {
 
     /** As {@link #awaitReady()}, and reports each status on the way. */
     public IndexStatus awaitReady(Consumer<IndexStatus> progress) {
-        long start = scheduler.nanoTime();
-        while (true) {
-            IndexStatus status = status();
+        for (IndexStatus status = status(); ; status = nextStatus()) {
             progress.accept(status);
             if (status.state() == IndexStatus.State.READY) {
                 return status;
@@ -49,7 +48,6 @@ public final class Index {
                 throw ErrorCode.NOT_READY.error(
                         "The build of index '" + status.name() + "' failed: " + status.reason());
             }
-            pause(start);
         }
     }
 
@@ -106,6 +104,11 @@ public final class Index {
         return Json.as(
                 Count.class,
                 servers.json(lookupCall(match.json().put("count", true).setAll(read.json()))));
+    }
+
+    /** The server answers as soon as the build ends. Asking more often would load the store that commits use. */
+    private IndexStatus nextStatus() {
+        return Json.as(IndexStatus.class, servers.json(Call.get(path + "?wait_ms=" + PROGRESS_MILLIS)));
     }
 
     /** Polling adds about 2% to the wait. */

@@ -42,6 +42,9 @@ public interface Scheduler {
         return call.get();
     }
 
+    /** Long work calls this about once a millisecond. In the background, it then waits for any write in flight. */
+    default void giveWay() {}
+
     default CompletableFuture<?> start(Runnable work) {
         return fork(() -> {
             work.run();
@@ -87,6 +90,7 @@ public interface Scheduler {
                 for (int i = next.getAndIncrement();
                         i < inputs.size() && failure.get() == null;
                         i = next.getAndIncrement()) {
+                    giveWay();
                     results.set(i, function.apply(inputs.get(i)));
                 }
             } catch (RuntimeException e) {

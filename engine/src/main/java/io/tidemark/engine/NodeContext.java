@@ -42,16 +42,16 @@ public record NodeContext(
                 new PieceExchange(null));
     }
 
-    /** Has sort buffers of its own. */
-    public NodeContext withStore(ObjectStore other) {
+    /** For background work. Has sort buffers of its own. */
+    public NodeContext with(Scheduler yielding, ObjectStore other) {
         return new NodeContext(
-                scheduler,
+                yielding,
                 other,
                 cache,
                 transport,
                 metrics,
                 settings,
-                runWriter.on(other, new ParquetFiles(other, scheduler, cache)),
+                runWriter.on(other, yielding, new ParquetFiles(other, yielding, cache)),
                 pieces);
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +60,26 @@ class BuildStatusTest {
                 .isTrue();
         assertThat(after.lookup("i", "{'equals': 'name 0'}").rows()).hasSize(286);
         assertThat(server.get("/v1/stats").ok().get("backfill_rows").asLong()).isLessThanOrEqualTo(2000 - done);
+    }
+
+    @Test
+    void aStatusRequestWaitsForARunningBuildButNotForEver() {
+        Api table = server.createTable("t", "", "n int");
+        table.write(IntStream.range(0, 2000).mapToObj(n -> n + "\n").collect(Collectors.joining("", "n\n", "")));
+        table.post("/indexes", "{'name': 'i', 'columns': ['n'], 'max_rows_per_second': 1}")
+                .ok();
+
+        long startNanos = System.nanoTime();
+        assertThat(table.get("/indexes/i?wait_ms=999999999").ok().get("state").asText())
+                .isEqualTo("building");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+
+        table.post("/indexes/i/abort", "").ok();
+        assertThat(table.get("/indexes/i?wait_ms=1000").ok().get("state").asText())
+                .isEqualTo("failed");
+        assertThat(table.get("/indexes/i?wait_ms=soon").response().statusCode()).isEqualTo(400);
+        assertThat(table.get("/indexes/other?wait_ms=1000").response().statusCode())
+                .isEqualTo(404);
     }
 
     @ParameterizedTest

@@ -59,14 +59,18 @@ final class IndexBuild {
     }
 
     List<JsonNode> status() {
+        return status("");
+    }
+
+    private List<JsonNode> status(String query) {
         List<JsonNode> indexes = kinds.stream()
-                .map(kind -> trial.get("/indexes/" + kind.indexName()))
+                .map(kind -> trial.get("/indexes/" + kind.indexName() + query))
                 .toList();
         for (JsonNode index : indexes) {
             if (index.path("state").asText().equals("failed")) {
                 throw ErrorCode.INTERNAL.error("The build failed: " + index);
             }
-            if (List.of("sorting", "merging").contains(index.path("phase").asText())) {
+            if (index.path("phase").asText().equals("merging")) {
                 rowsSorted.merge(
                         index.path("name").asText(), index.path("rows_done").asLong(), Math::max);
             }
@@ -78,9 +82,7 @@ final class IndexBuild {
     List<JsonNode> awaitShare(double share) {
         while (true) {
             List<JsonNode> indexes = status();
-            double done = (double) sum(indexes, "rows_done") / Math.max(1, sum(indexes, "rows_total"));
-            trial.rig().console().progress(done, indexes.getLast().path("phase").asText());
-            if (done >= share || ready(indexes)) {
+            if (showProgress(indexes) >= share || ready(indexes)) {
                 return indexes;
             }
             // Polling adds at most 0.5% to the time.
@@ -92,11 +94,20 @@ final class IndexBuild {
     }
 
     Result awaitReady() {
-        List<JsonNode> indexes = awaitShare(Double.POSITIVE_INFINITY);
+        List<JsonNode> indexes;
+        do {
+            // As the client's own wait does.
+            indexes = status("?wait_ms=500");
+            showProgress(indexes);
+        } while (!ready(indexes));
         Window window = Window.since(startNanos);
         Usage usage = meter.read();
         long rows = sum(indexes, "rows_total");
-        long sorted = rowsSorted.values().stream().mapToLong(count -> count).sum();
+        long sorted = indexes.stream()
+                .mapToLong(index -> rowsSorted.getOrDefault(
+                        index.required("name").asText(),
+                        index.required("rows_total").asLong()))
+                .sum();
         long storedRows = trial.get("").required("stored_rows").asLong() * kinds.size();
         Result result = new Result(
                 kinds,
@@ -119,6 +130,12 @@ final class IndexBuild {
                         usage.coreSeconds(),
                         result.indexBytesPerRow());
         return result;
+    }
+
+    private double showProgress(List<JsonNode> indexes) {
+        double done = (double) sum(indexes, "rows_done") / Math.max(1, sum(indexes, "rows_total"));
+        trial.rig().console().progress(done, indexes.getLast().path("phase").asText());
+        return done;
     }
 
     static boolean ready(List<JsonNode> indexes) {

@@ -9,6 +9,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
@@ -96,7 +97,7 @@ public final class TailScenario {
         figures.put("segments", tail.segmentCount());
         figures.put("merged", cost(tail.memoryBytes(), built, PROBES, key -> written(tail, key)));
         start = System.nanoTime();
-        TailIndex filtered = tail.withFilter();
+        TailIndex filtered = tail.withFilter(Strides.UNBROKEN);
         figures.put(
                 "merged_with_filter",
                 cost(filtered.memoryBytes(), built + nanosPerKey(start), PROBES, key -> written(filtered, key)));

@@ -49,6 +49,10 @@ public record Commit(
 
     @Override
     public long run(Leadership leader) {
+        return leader.term().board().committing(parts.size(), () -> commit(leader));
+    }
+
+    private long commit(Leadership leader) {
         Term term = leader.term();
         long startNanos = term.scheduler().nanoTime();
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());

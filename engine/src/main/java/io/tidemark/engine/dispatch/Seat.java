@@ -3,6 +3,7 @@ package io.tidemark.engine.dispatch;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ final class Seat {
     long heardNanos;
     long restUntilNanos;
     Pace toldPace = Pace.UNLIMITED;
+    long toldToStandUntilNanos;
     Map<Lane, StoreUse> uses = Map.of();
 
     @Nullable
@@ -32,6 +34,7 @@ final class Seat {
 
     Seat(long nowNanos) {
         restUntilNanos = nowNanos;
+        toldToStandUntilNanos = nowNanos;
     }
 
     boolean hasRoom(Lane lane) {
@@ -66,6 +69,18 @@ final class Seat {
 
     boolean needsTelling(Pace pace) {
         return leases.values().stream().anyMatch(lease -> pace.differsNotably(toldPace, lease.ticket().group.lane));
+    }
+
+    /** Whether its tasks may use a store, or a machine, that commits use too. */
+    boolean mayDelayWrites() {
+        return leases.values().stream()
+                .map(lease -> uses.get(lease.ticket().group.lane))
+                .anyMatch(use -> use == null || !use.onlyApart());
+    }
+
+    boolean needsTelling(Duration standstill, long nowNanos) {
+        long toldNanos = Math.max(0, toldToStandUntilNanos - nowNanos);
+        return standstill.isZero() ? toldNanos > 0 : standstill.toNanos() > 2 * toldNanos;
     }
 
     boolean runs(Ticket ticket) {

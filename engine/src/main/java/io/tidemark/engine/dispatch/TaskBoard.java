@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.pace.Governor;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Write;
+import io.tidemark.engine.pace.WritesInFlight;
 import io.tidemark.engine.rpc.Failure;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,9 @@ public final class TaskBoard {
     /** The others hear of a new pace within a second anyway. */
     private static final int MOST_TOLD_AT_ONCE = 64;
 
+    /** Each takes two messages for each write. */
+    private static final int MOST_WORKERS_THAT_STAND_STILL = 16;
+
     /**
      * A worker's slots share its cores and its network, so a build's last tasks end sooner when spread evenly. Those that
      * the emptier workers have not taken by the next review go to any.
@@ -59,6 +64,7 @@ public final class TaskBoard {
     private final int[] running = new int[Lane.values().length];
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final Governor governor;
+    private final WritesInFlight writes;
     private int slots;
     private long reservedUntilNanos;
     private int usefulUpkeepTasks = Integer.MAX_VALUE;
@@ -68,6 +74,7 @@ public final class TaskBoard {
         this.scheduler = scheduler;
         this.reservedUntilNanos = scheduler.nanoTime();
         this.governor = new Governor(scheduler.nanoTime());
+        this.writes = new WritesInFlight(scheduler.nanoTime());
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
     }
@@ -99,7 +106,7 @@ public final class TaskBoard {
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), pace());
+                return new Message.Assignments(List.of(), pace(), 0);
             }
             seat.sequence = poll.sequence();
             slots += poll.slots() - seat.slots;
@@ -116,20 +123,25 @@ public final class TaskBoard {
                     .toList()
                     .forEach(id -> giveUp(seat, id));
             fill(seat, Share.FAIR);
+            announceStandstill(seat);
         }
         scheduler.awaitDone(reply, POLL_WAIT);
         Pace pace;
+        long standstillNanos;
         synchronized (this) {
             reply.complete(Map.of());
             pace = pace();
             seat.toldPace = pace;
+            standstillNanos = standstill(seat).toNanos();
+            seat.toldToStandUntilNanos = scheduler.nanoTime() + standstillNanos;
         }
         return new Message.Assignments(
                 scheduler.await(reply).entrySet().stream()
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
                         .toList(),
-                pace);
+                pace,
+                standstillNanos);
     }
 
     public void report(Message.Report report) {
@@ -212,6 +224,29 @@ public final class TaskBoard {
         return slots;
     }
 
+    /** Tasks stand still until the part is committed. */
+    public synchronized void partBegins() {
+        writes.begin(scheduler.nanoTime());
+        announceStandstill();
+    }
+
+    /** Tasks stand still during the call. */
+    public <T> T committing(int parts, Supplier<T> call) {
+        synchronized (this) {
+            writes.end(parts, scheduler.nanoTime());
+            writes.begin(scheduler.nanoTime());
+            announceStandstill();
+        }
+        try {
+            return call.get();
+        } finally {
+            synchronized (this) {
+                writes.end(1, scheduler.nanoTime());
+                announceStandstill();
+            }
+        }
+    }
+
     /** Tasks yield when writes take longer than usual. */
     public synchronized void wrote(Write write) {
         governor.wrote(write, slots, scheduler.nanoTime());
@@ -258,6 +293,25 @@ public final class TaskBoard {
                 .filter(poll -> poll != null && !poll.isDone())
                 .limit(MOST_TOLD_AT_ONCE)
                 .forEach(poll -> poll.complete(Map.of()));
+    }
+
+    private Duration standstill(Seat seat) {
+        long now = scheduler.nanoTime();
+        return seats.size() <= MOST_WORKERS_THAT_STAND_STILL && seat.mayDelayWrites() && !governor.upkeepIsBehind(now)
+                ? writes.standstill(now)
+                : Duration.ZERO;
+    }
+
+    private void announceStandstill() {
+        if (seats.size() <= MOST_WORKERS_THAT_STAND_STILL) {
+            seats.values().forEach(this::announceStandstill);
+        }
+    }
+
+    private void announceStandstill(Seat seat) {
+        if (seat.waitingPoll != null && seat.needsTelling(standstill(seat), scheduler.nanoTime())) {
+            seat.waitingPoll.complete(Map.of());
+        }
     }
 
     private Ticket release(Seat seat, long leaseId) {

@@ -47,7 +47,11 @@ final class DuplicateReport {
         }
         DuplicateSearch running = search == null
                 ? new DuplicateSearch(
-                        term.node().withStore(new PacedStore(term.node().store(), throttle)), state.index(indexId))
+                        term.node()
+                                .with(
+                                        term.scheduler(),
+                                        new PacedStore(term.node().store(), throttle)),
+                        state.index(indexId))
                 : search;
         search = running;
         throttle.setRate(term.board().pace().quick());

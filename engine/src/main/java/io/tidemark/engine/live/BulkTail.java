@@ -1,6 +1,7 @@
 package io.tidemark.engine.live;
 
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.tail.KeySource;
 import io.tidemark.format.tail.PackedKeys;
@@ -34,9 +35,10 @@ public record BulkTail(TailIndex index, LongPredicate repeats, KeySource keys) {
 
     private static BulkTail load(Readers readers, List<KeyGroup> groups, long budgetBytes) {
         TailIndex index = readers.tailLoader().load(groups);
+        Strides strides = new Strides(readers.scheduler()::giveWay);
         return new BulkTail(
-                index.withFilter(),
-                index.repeats(),
+                index.withFilter(strides),
+                index.repeats(strides),
                 new PackedKeys(groups, budgetBytes, readers.keySets(), readers.scheduler()));
     }
 }

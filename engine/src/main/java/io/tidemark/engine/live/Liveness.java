@@ -3,6 +3,7 @@ package io.tidemark.engine.live;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.KeySource;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
@@ -58,7 +59,7 @@ public final class Liveness {
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
         return rows > tail.keys() / 8
-                ? new Liveness(readers, keyColumns, tail.withFilter(), repeats, keys, lastWrite)
+                ? new Liveness(readers, keyColumns, tail.withFilter(Strides.UNBROKEN), repeats, keys, lastWrite)
                 : this;
     }
 
@@ -166,6 +167,7 @@ public final class Liveness {
 
     private Consumer<KeyBatch> offerTo(FileCheck check, LongPredicate hashes) {
         return batch -> {
+            readers.scheduler().giveWay();
             check.offerNext(batch, hashes);
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirm(List.of(check));

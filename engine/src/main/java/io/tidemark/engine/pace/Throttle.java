@@ -87,5 +87,6 @@ public final class Throttle {
     private void enter(double load) {
         spacing.pay(load);
         scheduler.await(window.enter());
+        scheduler.giveWay();
     }
 }

@@ -54,7 +54,8 @@ public sealed interface Message {
 
     record Report(String worker, long task, Result result) implements Message {}
 
-    record Assignments(List<Assignment> tasks, Pace pace) {}
+    /** @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise */
+    record Assignments(List<Assignment> tasks, Pace pace, long standstillNanos) {}
 
     record Assignment(long id, Lane lane, byte[] task) {}
 

@@ -39,7 +39,7 @@ public final class Server implements AutoCloseable {
     private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(15);
 
     private static final int LOCK_TIME_POLLS = 50;
-    private static final Duration LOCK_TIME_POLL_PAUSE = Duration.ofMillis(10);
+    private static final Duration STATE_POLL_PAUSE = Duration.ofMillis(10);
 
     private final Host host;
     private final Catalog catalog;
@@ -168,11 +168,13 @@ public final class Server implements AutoCloseable {
     public TableState tableForWriter(String name, String knownId) {
         HostedTable table = open(name);
         TableState known = table.known();
-        return known.id().equals(knownId)
-                        && !known.header().dropped()
-                        && table.succession().leadership().isPresent()
-                ? known
-                : table(name);
+        if (!known.id().equals(knownId)
+                || known.header().dropped()
+                || table.succession().leadership().isEmpty()) {
+            return table(name);
+        }
+        host.board().partBegins();
+        return known;
     }
 
     public boolean sequences(String table) {
@@ -194,10 +196,22 @@ public final class Server implements AutoCloseable {
                 i < LOCK_TIME_POLLS
                         && state.index(name).awaitsLockTime(state.leader().epoch());
                 i++) {
-            host.node().scheduler().sleep(LOCK_TIME_POLL_PAUSE);
+            host.node().scheduler().sleep(STATE_POLL_PAUSE);
             state = table(table);
         }
         return state.index(name);
+    }
+
+    /** Waits while the index is building, as far as this server knows. That takes no request to the store. */
+    public void awaitBuild(String table, String name, Duration longest) {
+        HostedTable hosted = open(table);
+        Scheduler scheduler = host.node().scheduler();
+        long startNanos = scheduler.nanoTime();
+        while (scheduler.since(startNanos).compareTo(longest) < 0
+                && hosted.known().indexes().values().stream()
+                        .anyMatch(index -> index.name().equals(name) && index.building())) {
+            scheduler.sleep(STATE_POLL_PAUSE);
+        }
     }
 
     public TableReader reader(String table) {

@@ -5,6 +5,7 @@ import io.tidemark.engine.live.Readers;
 import io.tidemark.engine.upkeep.Suspects;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.sort.RecordSort;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.tail.PartKeys;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ public record FindSuspects(List<KeyGroup> keys, Run run) implements Task<Suspect
             }
             return group;
         });
-        new RecordSort().sort(all, 0, all.length, 0);
+        new RecordSort(new Strides(readers.scheduler()::giveWay)).sort(all, 0, all.length, 0);
         int distinct = 0;
         for (long hash : all) {
             if (distinct == 0 || hash != all[distinct - 1]) {

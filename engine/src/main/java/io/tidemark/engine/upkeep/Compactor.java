@@ -23,6 +23,7 @@ public final class Compactor {
     /** Small files are opened ahead, because their time goes to waiting for the store. */
     private static final long READ_AHEAD_BYTES = 32 << 20;
 
+    private static final int ROWS_BETWEEN_PAUSES = 64;
     private static final int READ_AHEAD_FILES = 8;
     private static final long MOST_BYTES_TO_READ_WHOLE = 2 << 20;
 
@@ -83,8 +84,11 @@ public final class Compactor {
         return rows.hasNext() ? rows : Collections.emptyIterator();
     }
 
-    private static void copyLiveRows(Iterator<Object[]> rows, DeletionVector vector, ParquetWriter writer) {
+    private void copyLiveRows(Iterator<Object[]> rows, DeletionVector vector, ParquetWriter writer) {
         for (int position = 0; rows.hasNext(); position++) {
+            if (position % ROWS_BETWEEN_PAUSES == 0) {
+                context.scheduler().giveWay();
+            }
             Object[] row = rows.next();
             if (!vector.kills(position, Long.MAX_VALUE)) {
                 writer.write(row);

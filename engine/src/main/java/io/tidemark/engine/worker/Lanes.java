@@ -4,8 +4,10 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.pace.LaneStore;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Stagger;
+import io.tidemark.engine.pace.Standstill;
 import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -27,11 +29,14 @@ final class Lanes {
     /** Upkeep has short tasks, which must not wait for a long one. */
     private final Stagger builds;
 
+    private final Standstill standstill;
+
     Lanes(NodeContext node) {
+        standstill = new Standstill(node.scheduler());
         for (Lane lane : Lane.values()) {
-            LaneStore store = new LaneStore(node.store(), node.scheduler());
+            LaneStore store = new LaneStore(node.store(), standstill);
             stores.put(lane, store);
-            contexts.put(lane, node.withStore(store));
+            contexts.put(lane, node.with(standstill, store));
         }
         LaneStore ofBuilds = Objects.requireNonNull(stores.get(Lane.BUILD));
         builds = new Stagger(node.scheduler(), () -> {
@@ -39,6 +44,10 @@ final class Lanes {
             // Most tasks then need none of the rate that a few wait for.
             return use.apart() ? 0 : use.heldShare();
         });
+    }
+
+    void standStill(String server, Duration length) {
+        standstill.set(server, length);
     }
 
     synchronized void setPace(String server, Pace pace) {

@@ -86,6 +86,7 @@ final class ServerLink {
                 urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
+            lanes.standStill(url, Duration.ofNanos(reply.standstillNanos()));
             lanes.setPace(url, reply.pace());
             for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());

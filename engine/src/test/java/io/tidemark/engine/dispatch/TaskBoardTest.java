@@ -1,6 +1,7 @@
 package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.pace.StoreUse;
@@ -145,6 +146,69 @@ class TaskBoardTest {
         pass(Duration.ofSeconds(4));
         finish("busy", all.subList(1, 8));
         assertThat(secondsUntilCopied(Set.of(all.getFirst().id()), 0)).isEqualTo(2);
+    }
+
+    @Test
+    void tasksStandStillFromAPartsBeginningUntilItsCommitHasEnded() {
+        Set<Long> running = oneTaskOn("worker");
+        assertThat(standstill("worker", running)).isZero();
+        board.partBegins();
+        board.partBegins();
+        pass(Duration.ofMillis(30));
+        assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
+        assertThat(standstill("idle", Set.of())).isZero();
+        assertThat(board.committing(2, () -> standstill("worker", running))).isEqualTo(Duration.ofMillis(100));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    @Test
+    void neitherAFailedCommitNorAPartWithNoCommitKeepsTasksWaiting() {
+        Set<Long> running = oneTaskOn("worker");
+        assertThatThrownBy(() -> board.committing(0, () -> {
+                    throw new IllegalStateException();
+                }))
+                .isInstanceOf(IllegalStateException.class);
+        assertThat(standstill("worker", running)).isZero();
+        board.partBegins();
+        pass(Duration.ofMillis(100));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    @Test
+    void writesThatLeaveNoGapsStopTasksOnlyAtFirst() {
+        Set<Long> running = oneTaskOn("worker");
+        int stopped = 0;
+        for (int write = 0; write < 1000; write++) {
+            board.partBegins();
+            stopped += standstill("worker", running).isZero() ? 0 : 1;
+            pass(Duration.ofMillis(50));
+        }
+        assertThat(stopped).isBetween(20, 60);
+    }
+
+    @Test
+    void tasksDoNotStandStillApartFromIngestOrWhileTheTailIsOverlong() {
+        Set<Long> running = oneTaskOn("worker");
+        board.partBegins();
+        assertThat(standstill("worker", running, new StoreUse(0, false, true))).isZero();
+        assertThat(standstill("worker", running)).isPositive();
+        board.wrote(new Write("t", Duration.ofMillis(10), 1000, 4));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    private Set<Long> oneTaskOn(String worker) {
+        submit(Lane.BUILD, 1);
+        return Set.of(poll(worker).getFirst().id());
+    }
+
+    private Duration standstill(String worker, Set<Long> running) {
+        return standstill(worker, running, new StoreUse(0, true, false));
+    }
+
+    private Duration standstill(String worker, Set<Long> running, StoreUse use) {
+        return Duration.ofNanos(
+                board.poll(new Message.Poll(worker, sequence++, 10, running, Map.of(Lane.BUILD, use), null))
+                        .standstillNanos());
     }
 
     private int secondsUntilCopied(Set<Long> running, double heldShare) {

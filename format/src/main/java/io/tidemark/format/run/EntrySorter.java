@@ -1,14 +1,15 @@
 package io.tidemark.format.run;
 
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.sort.Strides;
 
 /**
  * Buffers entries and hands them on in order. Among equal keys, entries must arrive in ordinal order. Between two drains
  * it takes either rows or blocks. Blocks and encoders are those of its own layout.
  */
 sealed interface EntrySorter permits HashSorter, KeySorter {
-    static EntrySorter of(Layout layout) {
-        return layout == Layout.HASH ? new HashSorter() : new KeySorter();
+    static EntrySorter of(Layout layout, Strides strides) {
+        return layout == Layout.HASH ? new HashSorter(strides) : new KeySorter(strides);
     }
 
     /** The most memory that sorting these rows takes. */

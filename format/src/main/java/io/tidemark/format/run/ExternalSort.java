@@ -5,6 +5,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Spares;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,12 +67,15 @@ final class ExternalSort {
             boolean piece,
             Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, piece)) {
-            EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout));
+            EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout, new Strides(scheduler::giveWay)));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             writer.startAt(firstOrdinal);
             for (FileKeys file : files) {
                 int before = writer.rows();
-                file.read().accept(writer::add);
+                file.read().accept(keys -> {
+                    scheduler.giveWay();
+                    writer.add(keys);
+                });
                 if (writer.rows() - before != file.rows()) {
                     throw new DamagedObjectException(
                             file.location(), "it has " + (writer.rows() - before) + " rows, not " + file.rows());

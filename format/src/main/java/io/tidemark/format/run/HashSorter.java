@@ -3,6 +3,7 @@ package io.tidemark.format.run;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
+import io.tidemark.format.sort.Strides;
 import java.util.Arrays;
 
 /**
@@ -16,7 +17,7 @@ final class HashSorter implements EntrySorter {
     private static final int SPARE_BITS = Long.SIZE - KeyHash.BITS;
     private static final int BATCH = 1024;
 
-    private final RecordSort sort = new RecordSort();
+    private final RecordSort sort;
     private int partitionBits;
     private long[][] partitions = {{}};
     private int[] sizes = {0};
@@ -27,6 +28,10 @@ final class HashSorter implements EntrySorter {
     private boolean fromBlocks;
     private int[] ordinals = {};
     private int firstRowOrdinal;
+
+    HashSorter(Strides strides) {
+        this.sort = new RecordSort(strides);
+    }
 
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {

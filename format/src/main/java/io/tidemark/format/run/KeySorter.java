@@ -3,13 +3,14 @@ package io.tidemark.format.run;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.sort.KeySort;
 import io.tidemark.format.sort.PaddedBytes;
+import io.tidemark.format.sort.Strides;
 import java.util.Arrays;
 
 /** Sorts entries of the sorted layout. In a merge it sorts each input's keys once, and their ordinals follow them. */
 final class KeySorter implements EntrySorter {
     private static final int BATCH = 512;
 
-    private final KeySort sort = new KeySort();
+    private final KeySort sort;
     private byte[] keyBytes = new byte[PaddedBytes.PADDING];
     private int[] keyOffsets = {0};
     private int keys;
@@ -21,6 +22,10 @@ final class KeySorter implements EntrySorter {
     private int[] firstEntries = {0};
     private int[] ordinals = {};
     private int entries;
+
+    KeySorter(Strides strides) {
+        this.sort = new KeySort(strides);
+    }
 
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {

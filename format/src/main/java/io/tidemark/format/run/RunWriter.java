@@ -29,9 +29,9 @@ public final class RunWriter {
         this.keptPieceBytes = keptPieceBytes;
     }
 
-    /** A writer like this one, for another store. */
-    public RunWriter on(ObjectStore other, ParquetFiles itsFiles) {
-        return new RunWriter(other, scheduler, itsFiles, keptPieceBytes);
+    /** A writer like this one, for another store and scheduler. */
+    public RunWriter on(ObjectStore other, Scheduler itsScheduler, ParquetFiles itsFiles) {
+        return new RunWriter(other, itsScheduler, itsFiles, keptPieceBytes);
     }
 
     /**

@@ -44,6 +44,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
 
     @Override
     public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
+        scheduler.giveWay();
         if (open == null) {
             String location = newLocation.get();
             WriteBehind.Sent sent = piece

@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Spares;
+import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +27,7 @@ final class Workspace implements BlockSink {
 
     private Workspace(Kind kind) {
         this.kind = kind;
-        this.sorter = EntrySorter.of(kind.layout());
+        this.sorter = EntrySorter.of(kind.layout(), Strides.UNBROKEN);
         this.encoder = BlockEncoder.of(kind.layout(), this, kind.limits(), false);
         blocks.add(Block.of(kind.layout()));
     }

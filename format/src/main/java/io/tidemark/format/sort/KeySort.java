@@ -20,7 +20,8 @@ public final class KeySort {
             .mapToLong(bytes -> bytes >= Long.BYTES ? -1 : ~(-1L >>> Byte.SIZE * bytes))
             .toArray();
 
-    private final RecordSort recordSort = new RecordSort();
+    private final Strides strides;
+    private final RecordSort recordSort;
     private @Nullable WindowCode code;
     // While sorting: the window's code, then the index. Afterwards: the index, with the top bit set on a new key.
     private long[] records = {};
@@ -29,6 +30,11 @@ public final class KeySort {
     // Triples of from, to and depth. Recursion would overflow the stack on keys that are prefixes of each other.
     private int[] ties = new int[12];
     private int tiesLength;
+
+    public KeySort(Strides strides) {
+        this.strides = strides;
+        this.recordSort = new RecordSort(strides);
+    }
 
     /** Key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. The bytes are {@link PaddedBytes padded}. */
     public void sort(byte[] bytes, int[] offsets, int count) {
@@ -45,6 +51,7 @@ public final class KeySort {
         indexMask = (int) ((1L << indexBits) - 1);
         pushTie(0, count, 0);
         while (tiesLength > 0) {
+            strides.pause().run();
             int depth = ties[--tiesLength];
             int to = ties[--tiesLength];
             int from = ties[--tiesLength];
@@ -64,14 +71,21 @@ public final class KeySort {
 
     private void sortWindow(byte[] bytes, int[] offsets, int from, int to, int depth) {
         int window = PLAIN_WINDOW;
-        int longest;
+        int longest = 0;
         if (to - from < CODE_FROM_KEYS) {
             longest = loadPlain(bytes, offsets, from, to, depth);
         } else {
             code = code == null ? new WindowCode() : code;
-            longest = survey(code, bytes, offsets, from, to, depth);
+            code.clear();
+            for (int start = from, end; start < to; start = end) {
+                end = strides.end(start, to);
+                longest = Math.max(longest, survey(code, bytes, offsets, start, end, depth));
+            }
             window = code.fit(Long.SIZE - indexBits);
-            loadCoded(code, bytes, offsets, from, to, depth);
+            for (int start = from, end; start < to; start = end) {
+                end = strides.end(start, to);
+                loadCoded(code, bytes, offsets, start, end, depth);
+            }
         }
         recordSort.sort(records, from, to, indexBits);
         markGroups(from, to);
@@ -110,7 +124,6 @@ public final class KeySort {
     }
 
     private int survey(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
-        windowCode.clear();
         long[] pending = records;
         int mask = indexMask;
         int longest = 0;

@@ -16,11 +16,16 @@ public final class RecordSort {
     private static final int MAX_DIGIT_BITS = 11;
     private static final int MAX_PASSES = 3;
 
+    private final Strides strides;
     private long[] spare = {};
     private long[] afterFirstPass = {};
     private long[] afterSecondPass = {};
     private int[] counts = {};
     private long keyMask;
+
+    public RecordSort(Strides strides) {
+        this.strides = strides;
+    }
 
     /** May take as much memory again as the records do, and keeps it for the next call. */
     public void sort(long[] records, int from, int to, int payloadBits) {
@@ -52,10 +57,18 @@ public final class RecordSort {
     private void split(long[] source, long[] other, long[] home, int from, int to, long varying) {
         int shift = Math.max(Long.numberOfTrailingZeros(varying), width(varying) - MAX_DIGIT_BITS);
         int[] ends = new int[1 << (width(varying) - shift)];
-        count(source, from, to, shift, ends.length - 1, ends, from);
-        scatter(source, from, to, shift, ends.length - 1, ends, other);
+        for (int start = from, end; start < to; start = end) {
+            end = strides.end(start, to);
+            count(source, start, end, shift, ends.length - 1, ends);
+        }
+        countsToStarts(ends, ends.length, from);
+        for (int start = from, end; start < to; start = end) {
+            end = strides.end(start, to);
+            scatter(source, start, end, shift, ends.length - 1, ends, other);
+        }
         int start = from;
         for (int end : ends) {
+            strides.pause().run();
             sort(other, source, home, start, end);
             start = end;
         }
@@ -114,17 +127,20 @@ public final class RecordSort {
 
     private void pass(long[] source, int from, int to, int shift, int bits, long[] target, int targetFrom) {
         Arrays.fill(counts, 0, 1 << bits, 0);
-        count(source, from, to, shift, (1 << bits) - 1, counts, targetFrom);
+        count(source, from, to, shift, (1 << bits) - 1, counts);
+        countsToStarts(counts, 1 << bits, targetFrom);
         scatter(source, from, to, shift, (1 << bits) - 1, counts, target);
     }
 
-    /** Leaves each bucket's start in {@code starts}. */
-    private static void count(long[] records, int from, int to, int shift, int mask, int[] starts, int firstStart) {
+    private static void count(long[] records, int from, int to, int shift, int mask, int[] counts) {
         for (int i = from; i < to; i++) {
-            starts[(int) (records[i] >>> shift) & mask]++;
+            counts[(int) (records[i] >>> shift) & mask]++;
         }
+    }
+
+    private static void countsToStarts(int[] starts, int buckets, int firstStart) {
         int start = firstStart;
-        for (int bucket = 0; bucket <= mask; bucket++) {
+        for (int bucket = 0; bucket < buckets; bucket++) {
             int size = starts[bucket];
             starts[bucket] = start;
             start += size;

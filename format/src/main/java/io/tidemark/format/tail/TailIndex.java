@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.format.key.HashFilter;
+import io.tidemark.format.sort.Strides;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -21,20 +22,21 @@ public final class TailIndex {
     }
 
     /** The same tail with 2 more bytes a key, which turn most misses into one memory access. For bulk probing. */
-    public TailIndex withFilter() {
+    public TailIndex withFilter(Strides strides) {
         if (filter != null) {
             return this;
         }
         HashFilter all = TailSegment.newFilter(keys());
-        segments.forEach(segment -> segment.forEachHash(all::add));
+        segments.forEach(segment -> segment.forEachHash(strides, all::add));
         return new TailIndex(segments, all);
     }
 
     /** A filter of a byte a key, which passes every hash that has several writes here, and few others. */
-    public LongPredicate repeats() {
+    public LongPredicate repeats(Strides strides) {
         HashFilter seen = TailSegment.newFilter(keys());
         HashFilter again = TailSegment.newFilter(keys() / 2);
-        segments.forEach(segment -> segment.forEachHash(hash -> (seen.mayContain(hash) ? again : seen).add(hash)));
+        segments.forEach(
+                segment -> segment.forEachHash(strides, hash -> (seen.mayContain(hash) ? again : seen).add(hash)));
         return hash -> again.mayContain(TailSegment.keptBits(hash));
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.format.tail;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +87,8 @@ public final class TailLoader {
                 reads.stream().flatMap(read -> read.spans().stream()).toList(),
                 scheduler.map(reads, parallelism, read -> hashes(read.group(), copies)).stream()
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                new Strides(scheduler::giveWay));
     }
 
     private List<long[]> hashes(KeyGroup group, Map<KeysRef, long[]> copies) {

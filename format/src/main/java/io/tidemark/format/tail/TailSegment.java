@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
+import io.tidemark.format.sort.Strides;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +51,7 @@ final class TailSegment {
     }
 
     /** {@code hashes} has all the hashes of each span's part. */
-    static TailSegment of(List<Span> spans, List<long[]> hashes) {
+    static TailSegment of(List<Span> spans, List<long[]> hashes, Strides strides) {
         long[] entries = new long[spans.stream().mapToInt(Span::count).sum()];
         int ordinal = 0;
         for (int i = 0; i < spans.size(); i++) {
@@ -60,7 +61,7 @@ final class TailSegment {
                 entries[ordinal] = prefix(partHashes[span.firstPosition() + k]) | ordinal;
             }
         }
-        new RecordSort().sort(entries, 0, entries.length, ORDINAL_BITS);
+        new RecordSort(strides).sort(entries, 0, entries.length, ORDINAL_BITS);
         return new TailSegment(spans, new HeapEntries(entries));
     }
 
@@ -123,9 +124,13 @@ final class TailSegment {
     }
 
     /** Gives the {@link #keptBits} of each write's hash, ascending. */
-    void forEachHash(LongConsumer consumer) {
-        for (long entry : entries.toArray()) {
-            consumer.accept(entry >>> ORDINAL_BITS);
+    void forEachHash(Strides strides, LongConsumer consumer) {
+        long[] all = entries.toArray();
+        for (int start = 0, end; start < all.length; start = end) {
+            end = strides.end(start, all.length);
+            for (int i = start; i < end; i++) {
+                consumer.accept(all[i] >>> ORDINAL_BITS);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.format.sort.Strides;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -95,7 +96,7 @@ class RunDamageTest {
             shard.write(bytes, 0, length);
             directory.add(bytes, length, entries, floor, last);
         };
-        EntrySorter sorter = EntrySorter.of(layout);
+        EntrySorter sorter = EntrySorter.of(layout, Strides.UNBROKEN);
         BlockEncoder encoder = BlockEncoder.of(layout, sink, RunLimits.DEFAULT, false);
         KeyShape shape = random.nextBoolean() ? KeyShape.SKEWED : KeyShape.SMALL_ALPHABET;
         sorter.add(RunFixture.batch(shape.keys(random, 100)), 0, 100, 0);

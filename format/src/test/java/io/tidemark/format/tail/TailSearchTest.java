@@ -10,6 +10,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
@@ -69,7 +70,7 @@ class TailSearchTest {
             for (int probe = 0; probe < 50; probe++) {
                 WriteOrder after = new WriteOrder(
                         random.nextLong(settled + 1, instant + 2), random.nextInt(2), random.nextInt(700));
-                check(probe == 0 ? tail.withFilter() : tail, randomKey(random), after, through);
+                check(probe == 0 ? tail.withFilter(Strides.UNBROKEN) : tail, randomKey(random), after, through);
             }
         }
     }
@@ -256,7 +257,7 @@ class TailSearchTest {
                     random.ints(500, 0, 20_000).mapToObj(i -> "key-" + i).toList());
         }
 
-        LongPredicate repeats = loader.load(between(0, 20)).repeats();
+        LongPredicate repeats = loader.load(between(0, 20)).repeats(Strides.UNBROKEN);
 
         List<String> passed = model.keySet().stream()
                 .filter(key -> repeats.test(KeyHash.of(key.getBytes(UTF_8))))

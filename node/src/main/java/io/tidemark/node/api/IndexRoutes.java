@@ -15,6 +15,7 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -26,12 +27,15 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     private static final Logger LOG = LoggerFactory.getLogger(IndexRoutes.class);
     private static final String RATE = "max_rows_per_second";
     private static final long NO_LIMIT = 0;
+    private static final String WAIT = "wait_ms";
+    /** A waiting request holds a place in its lane. */
+    private static final long LONGEST_WAIT_MILLIS = 1000;
 
     List<Route> routes() {
         return List.of(
                 Route.json("GET", Paths.INDEXES, Lane.CONTROL, this::list),
                 Route.json("POST", Paths.INDEXES, Lane.CONTROL, this::create),
-                Route.json("GET", Paths.INDEX, Lane.CONTROL, exchange -> view(exchange, Paths.index(exchange))),
+                Route.json("GET", Paths.INDEX, Lane.CONTROL, this::status).withQuery(WAIT),
                 Route.json("DELETE", Paths.INDEX, Lane.CONTROL, this::drop),
                 Route.json("POST", Paths.INDEX + "/abort", Lane.CONTROL, this::abort),
                 Route.json("POST", Paths.INDEX + "/limit", Lane.CONTROL, this::limit));
@@ -39,6 +43,13 @@ record IndexRoutes(Server server, Scheduler scheduler) {
 
     private Object list(Exchange exchange) {
         return Map.of("indexes", Views.of(server).indexes(server.table(Paths.table(exchange))));
+    }
+
+    private Object status(Exchange exchange) {
+        exchange.queryInteger(WAIT)
+                .map(millis -> Duration.ofMillis(Math.min(millis, LONGEST_WAIT_MILLIS)))
+                .ifPresent(wait -> server.awaitBuild(Paths.table(exchange), Paths.index(exchange), wait));
+        return view(exchange, Paths.index(exchange));
     }
 
     private Object create(Exchange exchange) {

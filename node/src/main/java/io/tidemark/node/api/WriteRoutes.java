@@ -56,6 +56,9 @@ record WriteRoutes(
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
+        if (server.sequences(Paths.table(exchange))) {
+            server.board().partBegins();
+        }
         RowInput input = new RowInput(context.scheduler());
         PartWriter writer = new PartWriter(context.store(), context.scheduler());
         if (format == MediaType.PARQUET) {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 final class Protocol {
     static final String HEADER = "Tidemark-Protocol";
     /** Raise it in a release that changes a message, a command or a task. 0.1.0 sends none. */
-    static final String VERSION = "2";
+    static final String VERSION = "3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Protocol.class);
     private static final Set<String> WARNED_OF = Collections.newSetFromMap(Caffeine.newBuilder()

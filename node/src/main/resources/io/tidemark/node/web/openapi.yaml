@@ -294,6 +294,11 @@ paths:
     get:
       operationId: getIndex
       summary: Describe an index and its build
+      parameters:
+        - name: wait_ms
+          in: query
+          description: Wait this long, and at most a second, for a running build to end.
+          schema: {type: integer, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/Index"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,0 +1,51 @@
+package io.tidemark.engine.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.MemoryStore;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StandstillTest {
+    private final SteppingClock clock = new SteppingClock();
+    private final Standstill standstill = new Standstill(clock);
+
+    @Test
+    void aStopEndsByItself() {
+        standstill.set("a", Duration.ofMillis(100));
+        standstill.giveWay();
+        standstill.giveWay();
+        assertThat(clock.seconds()).isEqualTo(0.1);
+    }
+
+    @Test
+    void aServerLiftsOnlyItsOwnStop() {
+        standstill.set("a", Duration.ofMillis(100));
+        standstill.set("b", Duration.ofMillis(40));
+        standstill.set("a", Duration.ZERO);
+        standstill.giveWay();
+        assertThat(clock.seconds()).isEqualTo(0.04);
+    }
+
+    @Test
+    void aWaitingThreadKeepsToAStopThatWasExtended() {
+        standstill.set("a", Duration.ofMillis(100));
+        clock.afterSleep = () -> {
+            clock.afterSleep = () -> {};
+            standstill.set("a", Duration.ofMillis(100));
+        };
+        standstill.giveWay();
+        assertThat(clock.seconds()).isEqualTo(0.2);
+    }
+
+    @Test
+    void storeRequestsAndTheItemsOfAMapGiveWay() {
+        standstill.set("a", Duration.ofMillis(100));
+        new LaneStore(new MemoryStore(), standstill).stat("x");
+        assertThat(clock.seconds()).isEqualTo(0.1);
+
+        standstill.set("a", Duration.ofMillis(100));
+        assertThat(standstill.map(List.of(1), 1, item -> clock.seconds())).containsExactly(0.2);
+    }
+}
