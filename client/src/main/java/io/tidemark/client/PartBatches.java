@@ -2,12 +2,11 @@ package io.tidemark.client;
 
 import io.tidemark.core.Lookahead;
 import io.tidemark.format.part.RowCheck;
+import io.tidemark.format.part.RowSize;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a long input into the rows of one part after another, each small enough to hold in memory. */
@@ -15,7 +14,6 @@ final class PartBatches extends Lookahead<List<Object[]>> {
     static final int MAX_ROWS = 1 << 17;
 
     private static final long MAX_BYTES = 32 << 20;
-    private static final int VALUE_BYTES = 16;
 
     private final Iterator<Object[]> input;
     private final RowCheck check;
@@ -33,24 +31,8 @@ final class PartBatches extends Lookahead<List<Object[]>> {
         while (batch.size() < MAX_ROWS && bytes < MAX_BYTES && input.hasNext()) {
             Object[] row = check.copyOf(input.next(), ++rows);
             batch.add(row);
-            for (Object value : row) {
-                bytes += sizeOf(value);
-            }
+            bytes += RowSize.of(row);
         }
         return batch.isEmpty() ? null : batch;
-    }
-
-    private static long sizeOf(@Nullable Object value) {
-        if (value instanceof String text) {
-            return VALUE_BYTES + text.length();
-        }
-        if (value instanceof byte[] bytes) {
-            return VALUE_BYTES + bytes.length;
-        }
-        if (value instanceof Collection<?> elements) {
-            return VALUE_BYTES
-                    + elements.stream().mapToLong(PartBatches::sizeOf).sum();
-        }
-        return value instanceof Map<?, ?> map ? sizeOf(map.keySet()) + sizeOf(map.values()) : VALUE_BYTES;
     }
 }

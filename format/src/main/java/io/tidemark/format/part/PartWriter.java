@@ -65,15 +65,16 @@ public final class PartWriter {
                 return storeSidecar(spec.id(), name.apply(spec), sidecar, encoded);
             });
             ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
+            // The file trails the sidecar, so that entries are sorted while it is still being encoded.
+            DelayedRows forFile = new DelayedRows(file == null ? row -> {} : file::write);
             RowCheck check = new RowCheck(columns);
             for (int count = 0; rows.hasNext(); count++) {
                 Object[] row = check.copyOf(rows.next(), countRow(count));
                 feed.add(row, stored);
-                if (file != null) {
-                    file.write(row);
-                }
+                forFile.add(row);
             }
             feed.end();
+            forFile.end();
             encoded.complete(Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location))));
             Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
