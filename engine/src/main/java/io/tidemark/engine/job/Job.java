@@ -25,6 +25,9 @@ import java.util.concurrent.Future;
 final class Job implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
+    /** Time for the commit that a pin rode along with to be answered, before the job competes with that reply. */
+    private static final Duration REPLY_TIME = Duration.ofMillis(10);
+
     private final Term term;
     private final long pin;
     private final TableState snapshot;
@@ -42,6 +45,9 @@ final class Job implements AutoCloseable {
     /** {@code patience} is how long each of its records may wait to share a batch. */
     static Job pinned(Term term, Pin.Kind kind, Duration patience) {
         Outcome taken = term.scheduler().await(term.sequencer().submit(new PinTaken(kind), patience));
+        if (patience.isPositive()) {
+            term.scheduler().sleep(REPLY_TIME);
+        }
         return new Job(term, taken.instant(), taken.state(), patience);
     }
 
