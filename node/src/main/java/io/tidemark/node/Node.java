@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
 
     private final List<Route> routes = new ArrayList<>();
     private String url = "";
-    private boolean needsPartWarmUp;
+    private boolean needsServerWarmUp;
     private Runnable handOver = () -> {};
 
     private Node() {}
@@ -74,8 +74,8 @@ public final class Node implements AutoCloseable {
     }
 
     /** Where a table has an index, its commits warm up that code, and a restarted server has no CPU to spare. */
-    boolean needsPartWarmUp() {
-        return needsPartWarmUp;
+    boolean needsServerWarmUp() {
+        return needsServerWarmUp;
     }
 
     List<Route> routes() {
@@ -153,7 +153,7 @@ public final class Node implements AutoCloseable {
             server.warmUp();
             storeWait.until(server::start);
             handOver = server::handOver;
-            needsPartWarmUp = server.knownTables().stream()
+            needsServerWarmUp = server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {

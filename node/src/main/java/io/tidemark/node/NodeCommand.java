@@ -1,6 +1,5 @@
 package io.tidemark.node;
 
-import io.tidemark.client.warm.PartWarmUp;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.node.local.ProcessGroup;
 import java.util.Map;
@@ -52,8 +51,8 @@ public final class NodeCommand implements Callable<Integer> {
                 Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
             }
             node = Node.start(options);
-            if (node.needsPartWarmUp()) {
-                PartWarmUp.start();
+            if (node.needsServerWarmUp()) {
+                Thread.ofPlatform().name("warm-up").daemon().start(ServerWarmUp::run);
             }
         } catch (TidemarkException e) {
             LoggerFactory.getLogger(Node.class).error("{}", e.getMessage());
