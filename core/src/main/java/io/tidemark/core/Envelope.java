@@ -32,10 +32,16 @@ public record Envelope(String magic, int version) {
         return sealed.putInt(checksum(sealed.array(), 0, sealed.position())).array();
     }
 
+    /** Whether the bytes claim to be of this kind. */
+    public boolean begins(byte[] sealed) {
+        return sealed.length >= OVERHEAD_BYTES
+                && magic.equals(new String(sealed, 0, magic.length(), StandardCharsets.US_ASCII));
+    }
+
     /** Checks the bytes and returns a little-endian view of the body. */
     public ByteBuffer open(byte[] sealed, String location) {
         int end = sealed.length - Integer.BYTES;
-        if (end < HEADER_BYTES || !magic.equals(new String(sealed, 0, magic.length(), StandardCharsets.US_ASCII))) {
+        if (!begins(sealed)) {
             throw new DamagedObjectException(location, "it does not start with " + magic);
         }
         ByteBuffer bytes = ByteBuffer.wrap(sealed).order(ByteOrder.LITTLE_ENDIAN);

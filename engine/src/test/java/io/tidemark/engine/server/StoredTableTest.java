@@ -51,14 +51,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-2";
+    private static final String NEWEST = "format-3";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -92,14 +91,15 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", NEWEST})
+    @ValueSource(strings = {"format-1", "format-2", NEWEST})
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
-    @Test
-    void opensFromItsLogAlone() throws IOException {
-        readAndWrite(load(NEWEST, location -> !location.contains("/checkpoints/")));
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2", NEWEST})
+    void opensFromItsLogAlone(String format) throws IOException {
+        readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
 
     private void readAndWrite(Properties facts) {

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.run.ShardReader;
+import io.tidemark.format.run.UnsortedShard;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -81,9 +82,22 @@ public final class PartLoader {
         Map<Long, List<Shard>> entries = new TreeMap<>();
         for (IndexSpec index : table.indexes()) {
             byte[] bytes = sidecar.sections().get(index.id());
-            if (bytes != null && data != null) {
+            boolean unsorted = sidecar.unsorted().contains(index.id());
+            if (data != null && bytes != null) {
                 Slice slice = Objects.requireNonNull(slices.get(index.id()));
-                entries.put(index.id(), List.of(ShardReader.describe(bytes, slice, index.layout(), data.rows())));
+                entries.put(
+                        index.id(),
+                        List.of(
+                                unsorted
+                                        ? UnsortedShard.ofKeys(bytes, slice, index.layout(), data.rows())
+                                        : ShardReader.describe(bytes, slice, index.layout(), data.rows())));
+            } else if (data != null && unsorted) {
+                if (keys == null || !table.hashesRecordKey(index)) {
+                    throw new DamagedObjectException(
+                            location, "its record keys are not the entries of index " + index.id());
+                }
+                byte[] keySet = Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS));
+                entries.put(index.id(), List.of(UnsortedShard.ofKeySet(keySet, keys, data.rows())));
             }
         }
         return new Part(data, keys == null ? null : new KeysRef(keys, sidecar.rows()), entries);

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -93,12 +92,10 @@ public final class PartWriter {
             UploadName name,
             SidecarBuilder builder,
             CompletableFuture<Optional<ParquetSource>> encoded) {
-        Map<Long, byte[]> sections = builder.finish(scheduler);
-        Optional<ParquetSource> data = scheduler.await(encoded);
-        PartToken token =
-                new PartToken(tableId, name, data.map(ParquetSource::size).orElse(0L));
-        int footerChecksum = data.map(ParquetSource::footerChecksum).orElse(0);
-        byte[] sidecar = new Sidecar(builder.rows(), token.dataSize(), footerChecksum, sections).encode();
+        Sidecar alone = builder.finish(scheduler);
+        Sidecar complete = scheduler.await(encoded).map(alone::beside).orElse(alone);
+        PartToken token = new PartToken(tableId, name, complete.dataSize());
+        byte[] sidecar = complete.encode();
         return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
     }
 

@@ -2,48 +2,59 @@ package io.tidemark.format.part;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The object beside a part's data file, with the part's record keys and its entries for each index. One object costs
  * one put, however many indexes there are.
  *
  * <pre>
- * sidecar = envelope("TMPT", 1, rows:i32 dataSize:i64 footerChecksum:i32 count:i32 section*)
+ * sidecar = envelope("TMPT", 2, rows:i32 dataSize:i64 footerChecksum:i32 count:i32 section* unsorted:i64*)
  * section = id:i64 length:i32 bytes
  * </pre>
  *
  * Integers are little-endian. The section with id {@link #KEYS} is a key set; any other is a shard of the index with
- * that id. Sections carry their own checksums, because they are later read alone.
+ * that id. Sections carry their own checksums, because they are later read alone. Version 1 has nothing unsorted.
  *
  * @param dataSize 0 with no data file
+ * @param unsorted the ids of the indexes whose entries are in row order. One with no section uses the key set's hashes.
  */
-record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> sections) {
+record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> sections, Set<Long> unsorted) {
     static final long KEYS = -1;
 
-    private static final Envelope ENVELOPE = new Envelope("TMPT", 1);
+    private static final Envelope VERSION_1 = new Envelope("TMPT", 1);
+    private static final Envelope VERSION_2 = new Envelope("TMPT", 2);
     private static final int HEADER_BYTES = 20;
     private static final int SECTION_HEADER_BYTES = 12;
 
+    Sidecar beside(ParquetSource data) {
+        return new Sidecar(rows, data.size(), data.footerChecksum(), sections, unsorted);
+    }
+
     byte[] encode() {
-        int length = HEADER_BYTES;
+        int length = HEADER_BYTES + Long.BYTES * unsorted.size();
         for (byte[] section : sections.values()) {
             length = Math.addExact(length, SECTION_HEADER_BYTES + section.length);
         }
         ByteBuffer body = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         body.putInt(rows).putLong(dataSize).putInt(footerChecksum).putInt(sections.size());
         sections.forEach((id, bytes) -> body.putLong(id).putInt(bytes.length).put(bytes));
-        return ENVELOPE.seal(body.array());
+        unsorted.forEach(body::putLong);
+        return (unsorted.isEmpty() ? VERSION_1 : VERSION_2).seal(body.array());
     }
 
     static Sidecar decode(byte[] stored, String location) {
-        ByteBuffer body = ENVELOPE.open(stored, location);
+        ByteBuffer body = Envelope.versionOf(stored, VERSION_1, VERSION_2).open(stored, location);
         require(body.remaining() >= HEADER_BYTES, location);
-        Sidecar sidecar = new Sidecar(body.getInt(), body.getLong(), body.getInt(), new LinkedHashMap<>());
+        Sidecar sidecar =
+                new Sidecar(body.getInt(), body.getLong(), body.getInt(), new LinkedHashMap<>(), new TreeSet<>());
         for (int count = body.getInt(); count > 0; count--) {
             require(body.remaining() >= SECTION_HEADER_BYTES, location);
             long id = body.getLong();
@@ -52,6 +63,9 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
             byte[] bytes = new byte[length];
             body.get(bytes);
             sidecar.sections.put(id, bytes);
+        }
+        while (body.remaining() >= Long.BYTES) {
+            sidecar.unsorted.add(body.getLong());
         }
         require(sidecar.rows >= 0 && !body.hasRemaining(), location);
         return sidecar;

@@ -2,16 +2,22 @@ package io.tidemark.format.part;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.PartEntries;
 import io.tidemark.format.run.RunBuilder;
+import io.tidemark.format.run.UnsortedShard;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetBuilder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,25 +32,26 @@ final class SidecarBuilder {
 
     private final List<Column> input;
     private final List<Section> sections = new ArrayList<>();
-    /** The record keys and their index share one encoding. */
+    /** Sections on the same columns share one encoding. */
     private final Map<List<Column>, Keys> keysByColumns = new LinkedHashMap<>();
 
+    private final KeySetBuilder keySet = new KeySetBuilder();
+    private final List<Long> recordKeyIndexes = new ArrayList<>();
+    private final Map<Long, PartEntries> otherIndexes = new LinkedHashMap<>();
     private int rows;
 
     SidecarBuilder(TableSpec table, PartKind kind, List<Column> input) {
         this.input = input;
         if (table.schema().keyed()) {
-            KeySetBuilder keys = new KeySetBuilder();
-            addSection(Sidecar.KEYS, table.schema().keyColumns(), keys::add, keys::finish);
+            addSection(Sidecar.KEYS, table.schema().keyColumns(), keySet::add, keySet::finish);
         }
-        if (kind == PartKind.ROWS) {
-            for (IndexSpec index : table.indexes()) {
-                RunBuilder run = new RunBuilder(index.layout());
-                addSection(
-                        index.id(),
-                        index.columns(),
-                        run::add,
-                        () -> run.finish().bytes());
+        for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {
+            if (table.hashesRecordKey(index)) {
+                recordKeyIndexes.add(index.id());
+            } else {
+                PartEntries entries = new PartEntries(index.layout());
+                otherIndexes.put(index.id(), entries);
+                addSection(index.id(), index.columns(), entries::add, entries::finish);
             }
         }
     }
@@ -54,12 +61,19 @@ final class SidecarBuilder {
         keysByColumns.values().forEach(keys -> keys.add(batch));
     }
 
-    int rows() {
-        return rows;
-    }
-
-    /** Sorts and encodes the sections, and returns them by id. A part with no rows has none. */
-    Map<Long, byte[]> finish(Scheduler scheduler) {
+    /** Encodes the sections, of which a part with no rows has none. The result does not name a data file yet. */
+    Sidecar finish(Scheduler scheduler) {
+        Set<Long> unsorted = new TreeSet<>();
+        otherIndexes.forEach((id, entries) -> {
+            if (!entries.sorted()) {
+                unsorted.add(id);
+            }
+        });
+        if (rows <= UnsortedShard.MOST_ROWS) {
+            unsorted.addAll(recordKeyIndexes);
+        } else {
+            recordKeyIndexes.forEach(id -> sections.add(new Section(id, this::sortHashes)));
+        }
         List<Section> all = rows == 0 ? List.of() : sections;
         List<byte[]> encoded = scheduler.map(
                 all, 1 + rows / ROWS_WORTH_A_THREAD, section -> section.finish().get());
@@ -67,7 +81,13 @@ final class SidecarBuilder {
         for (int i = 0; i < all.size(); i++) {
             byId.put(all.get(i).id(), encoded.get(i));
         }
-        return byId;
+        return new Sidecar(rows, 0, 0, byId, rows == 0 ? Set.of() : unsorted);
+    }
+
+    private byte[] sortHashes() {
+        RunBuilder run = new RunBuilder(Layout.HASH);
+        run.addHashes(keySet.hashes());
+        return run.finish().bytes();
     }
 
     private void addSection(long id, List<Column> columns, Consumer<KeyBatch> sink, Supplier<byte[]> finish) {
@@ -76,6 +96,7 @@ final class SidecarBuilder {
     }
 
     private final class Keys {
+        private final List<Column> columns;
         private final int[] positions;
         private final KeyBatchBuilder keys;
         private final List<Consumer<KeyBatch>> sinks = new ArrayList<>();
@@ -86,6 +107,7 @@ final class SidecarBuilder {
             this.positions = columns.stream()
                     .mapToInt(column -> inputIds.indexOf(column.id()))
                     .toArray();
+            this.columns = columns;
             this.keys = new KeyBatchBuilder(columns, columns);
         }
 
@@ -97,7 +119,12 @@ final class SidecarBuilder {
                     // A column that was added after the writer began is null in its files.
                     values[i] = positions[i] < 0 ? null : row[positions[i]];
                 }
-                keys.add(values);
+                try {
+                    keys.add(values);
+                } catch (TidemarkException e) {
+                    throw e.code()
+                            .error("In " + columns.stream().map(Column::name).toList() + ": " + e.getMessage(), e);
+                }
             }
             KeyBatch encoded = keys.batch();
             keyBytes += encoded.offsets()[encoded.count()];

@@ -1,8 +1,19 @@
 package io.tidemark.format.part;
 
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 
 /** What a writer knows of a table, as of {@code instant}. */
-public record TableSpec(String id, long instant, Schema schema, List<IndexSpec> indexes) {}
+public record TableSpec(String id, long instant, Schema schema, List<IndexSpec> indexes) {
+    /** Whether the index's entries are the very hashes that a part's key set has. */
+    boolean hashesRecordKey(IndexSpec index) {
+        return index.layout() == Layout.HASH
+                && index.columns().stream()
+                        .map(Column::id)
+                        .toList()
+                        .equals(schema.keyColumns().stream().map(Column::id).toList());
+    }
+}

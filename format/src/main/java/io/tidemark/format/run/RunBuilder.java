@@ -3,9 +3,10 @@ package io.tidemark.format.run;
 import io.tidemark.core.Buffers;
 import io.tidemark.format.key.KeyBatch;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a one-shard run in memory, from the rows of one file in their order. For writers, whose files are small. */
+/** Makes a one-shard run in memory, from the rows of one file in their order. For files that are small. */
 public final class RunBuilder {
     private static final int LIKELY_BYTES_PER_ROW = 8;
 
@@ -26,6 +27,15 @@ public final class RunBuilder {
     public void add(KeyBatch keys) {
         unfinished().sorter.add(keys, 0, keys.count(), rows);
         rows = Math.addExact(rows, keys.count());
+    }
+
+    /** In the hash layout, in place of {@link #add}: takes the {@link io.tidemark.format.key.KeyHash}es of all rows. */
+    public void addHashes(long[] hashes) {
+        HashBlock block = new HashBlock();
+        block.hashes = hashes;
+        block.ordinals = IntStream.range(0, hashes.length).toArray();
+        unfinished().sorter.add(block, 0, hashes.length);
+        rows = hashes.length;
     }
 
     /** Ends the builder's use. */

@@ -42,7 +42,7 @@ public final class ShardReader {
     }
 
     static ShardReader open(ObjectStore store, ReadCache cache, RunLimits limits, Layout layout, ShardAddress address) {
-        return cache.get(address, () -> load(store, limits, address), ShardReader::memoryBytes)
+        return cache.get(address, () -> load(store, limits, layout, address), ShardReader::memoryBytes)
                 .having(layout);
     }
 
@@ -50,7 +50,7 @@ public final class ShardReader {
     static ShardReader openOnce(
             ObjectStore store, ReadCache cache, RunLimits limits, Layout layout, ShardAddress address) {
         ShardReader cached = cache.ifPresent(address);
-        return (cached == null ? load(store, limits, address) : cached).having(layout);
+        return (cached == null ? load(store, limits, layout, address) : cached).having(layout);
     }
 
     private ShardReader having(Layout layout) {
@@ -60,8 +60,13 @@ public final class ShardReader {
         return this;
     }
 
-    private static ShardReader load(ObjectStore store, RunLimits limits, ShardAddress address) {
+    private static ShardReader load(ObjectStore store, RunLimits limits, Layout layout, ShardAddress address) {
         Slice slice = address.slice();
+        if (address.directoryLength() == UnsortedShard.DIRECTORY_LENGTH) {
+            byte[] unsorted = store.read(slice);
+            checkRecorded(address, UnsortedShard.checksum(unsorted));
+            return ofBytes(UnsortedShard.sort(unsorted, slice.location(), layout, limits), slice);
+        }
         ShardReader reader;
         if (slice.length() <= limits.wholeShardBytes()) {
             reader = ofBytes(store.read(slice), slice);
@@ -70,10 +75,15 @@ public final class ShardReader {
                     store.read(slice.slice(slice.length() - address.directoryLength(), address.directoryLength()));
             reader = new ShardReader(slice, Directory.parse(sealed, slice.length(), slice.location()), null);
         }
-        if (reader.directory.checksum() != address.checksum()) {
-            throw new DamagedObjectException(slice.location(), "it holds another shard than the one that was recorded");
-        }
+        checkRecorded(address, reader.directory.checksum());
         return reader;
+    }
+
+    private static void checkRecorded(ShardAddress address, int checksum) {
+        if (checksum != address.checksum()) {
+            throw new DamagedObjectException(
+                    address.slice().location(), "it holds another shard than the one that was recorded");
+        }
     }
 
     private static ShardReader ofBytes(byte[] bytes, Slice slice) {
@@ -82,7 +92,7 @@ public final class ShardReader {
             throw new DamagedObjectException(slice.location(), "it does not end with a run directory");
         }
         byte[] sealed = Arrays.copyOfRange(bytes, bytes.length - length, bytes.length);
-        return new ShardReader(slice, Directory.parse(sealed, slice.length(), slice.location()), bytes);
+        return new ShardReader(slice, Directory.parse(sealed, bytes.length, slice.location()), bytes);
     }
 
     /** A reader of only the blocks from one up to another, for those who hold many at once. */
@@ -91,7 +101,7 @@ public final class ShardReader {
     }
 
     private long memoryBytes() {
-        return directory.length() + (whole == null ? 0 : slice.length());
+        return directory.length() + (whole == null ? 0 : whole.bytes().length);
     }
 
     Slice slice() {

@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import java.nio.ByteBuffer;
@@ -33,12 +34,12 @@ public final class KeySetBuilder {
         return count;
     }
 
+    public long[] hashes() {
+        return Arrays.copyOf(hashes, count);
+    }
+
     public byte[] finish() {
         closeBlock();
-        ByteBuffer packedHashes = KeySetFormat.allocate(count * KeySetFormat.HASH_BYTES);
-        for (int i = 0; i < count; i++) {
-            packedHashes.putInt((int) hashes[i]).putShort((short) (hashes[i] >>> Integer.SIZE));
-        }
         ByteBuffer directory = KeySetFormat.allocate(blocks.size() * Long.BYTES);
         long end = 0;
         for (byte[] block : blocks) {
@@ -47,7 +48,7 @@ public final class KeySetBuilder {
         }
         ByteBuffer all = ByteBuffer.allocate(
                 Math.toIntExact(KeySetFormat.hashesLength(count) + KeySetFormat.directoryLength(count) + end));
-        all.put(KeySetFormat.HASHES.seal(packedHashes.array())).put(KeySetFormat.DIRECTORY.seal(directory.array()));
+        all.put(HashList.seal(hashes, count)).put(KeySetFormat.DIRECTORY.seal(directory.array()));
         blocks.forEach(all::put);
         return all.array();
     }

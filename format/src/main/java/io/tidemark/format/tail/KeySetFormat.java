@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.page.Codecs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,16 +17,14 @@ import java.util.Arrays;
  *
  * <pre>
  * keySet    = hashes directory block*
- * hashes    = envelope "TMKH" (hash:u48 * count)
+ * hashes    = see {@link HashList}
  * directory = envelope "TMKD" (end:u64 * blocks)      each block's end, from the start of the first block
  * block     = envelope "TMKB" (plainLength:u32 keys)  keys are one zstd frame if shorter than plainLength
  * keys      = length:u32 * n, bytes * n               n is 256, or less in the last block
  * </pre>
  */
 final class KeySetFormat {
-    static final Envelope HASHES = new Envelope("TMKH", 1);
     static final Envelope DIRECTORY = new Envelope("TMKD", 1);
-    static final int HASH_BYTES = KeyHash.BITS / Byte.SIZE;
     static final int KEYS_PER_BLOCK = 256;
 
     private static final Envelope BLOCK = new Envelope("TMKB", 1);
@@ -39,7 +37,7 @@ final class KeySetFormat {
     }
 
     static long hashesLength(int keys) {
-        return Envelope.OVERHEAD_BYTES + (long) keys * HASH_BYTES;
+        return HashList.length(keys);
     }
 
     static long directoryLength(int keys) {

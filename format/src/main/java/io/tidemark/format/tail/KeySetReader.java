@@ -6,10 +6,10 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.HashList;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,13 +141,9 @@ public final class KeySetReader implements KeySource {
     }
 
     static long[] hashes(KeysRef keys, byte[] section, String location) {
-        ByteBuffer packed = KeySetFormat.HASHES.open(section, location);
-        if (section.length != KeySetFormat.hashesLength(keys.count())) {
+        long[] hashes = HashList.open(section, location);
+        if (hashes.length != keys.count()) {
             throw tooShort(keys, location);
-        }
-        long[] hashes = new long[keys.count()];
-        for (int i = 0; i < hashes.length; i++) {
-            hashes[i] = Integer.toUnsignedLong(packed.getInt()) | (packed.getShort() & 0xFFFFL) << Integer.SIZE;
         }
         return hashes;
     }

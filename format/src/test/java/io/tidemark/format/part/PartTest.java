@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartTest {
     private static final Schema SCHEMA = Schemas.create(
@@ -55,10 +57,11 @@ class PartTest {
         scheduler.close();
     }
 
-    @Test
-    void entriesNameTheRowsOfTheDataFileEvenWhenTheWriterReusesItsArray() {
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 40_000})
+    void entriesNameTheRowsOfTheDataFileEvenWhenTheWriterReusesItsArray(int count) {
         Object[] reused = new Object[2];
-        Iterator<Object[]> rows = LongStream.range(0, 40_000)
+        Iterator<Object[]> rows = LongStream.range(0, count)
                 .mapToObj(id -> {
                     reused[0] = "P" + id % 1000;
                     reused[1] = id;
@@ -67,14 +70,38 @@ class PartTest {
                 .iterator();
         Part part = load(TABLE, writer.write(TABLE, PartKind.ROWS, rows));
 
-        assertThat(part.keys().count()).isEqualTo(40_000);
-        assertThat(positions(part, BY_ID, 39_999L)).containsExactly(39_999);
+        assertThat(part.keys().count()).isEqualTo(count);
+        assertThat(positions(part, BY_ID, count - 1L)).containsExactly(count - 1);
         assertThat(positions(part, BY_POSTCODE, "P7"))
-                .isEqualTo(IntStream.range(0, 40).mapToObj(i -> i * 1000 + 7).toList());
+                .isEqualTo(IntStream.range(0, count / 1000)
+                        .mapToObj(i -> i * 1000 + 7)
+                        .toList());
         assertThat(parquet.open(part.data())
                         .fetch(SCHEMA.columns(), new int[] {2007})
                         .get(0))
                 .containsExactly("P7", 2007L);
+    }
+
+    @Test
+    void aSmallPartStoresNoEntriesForItsRecordKeyBesideItsKeys() {
+        String token = writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L}));
+        Part part = load(TABLE, token);
+
+        assertThat(part.entries().get(BY_ID.id()).get(0).slice().offset())
+                .isEqualTo(part.keys().slice().offset());
+        IndexSpec other = new IndexSpec(BY_ID.id(), Layout.HASH, BY_POSTCODE.columns());
+        assertThatThrownBy(() -> load(new TableSpec("t1", 7, SCHEMA, List.of(other)), token))
+                .hasMessageContaining("its record keys are not the entries of index 3");
+    }
+
+    @Test
+    void aBadKeyIsNamedThoughTheDataFileHasNotReachedIt() {
+        Iterator<Object[]> rows = LongStream.range(0, 100_000)
+                .mapToObj(id -> new Object[] {id == 600 ? "\ud800" : "P", id})
+                .iterator();
+
+        assertThatThrownBy(() -> writer.write(TABLE, PartKind.ROWS, rows))
+                .hasMessageContainingAll("postcode", "half of a surrogate pair");
     }
 
     @Test

@@ -25,14 +25,27 @@ class RunDamageTest {
     @CsvSource({"HASH,0", "HASH,100000", "SORTED,0", "SORTED,100000"})
     void aFlipInAnyByteIsReportedWithTheObjectsName(Layout layout, int wholeShardBytes) {
         try (RunFixture fixture = new RunFixture(layout, limits(wholeShardBytes))) {
-            Run run = fixture.index(List.of(KeyShape.SKEWED.keys(random, 100)), false);
-            byte[] good = fixture.store.get(location(run));
-            for (int at = 0; at < good.length; at++) {
-                byte[] bad = good.clone();
-                bad[at] ^= (byte) (1 << random.nextInt(8));
-                replace(fixture, run, bad);
-                assertDamaged(fixture, run);
+            List<byte[]> keys = KeyShape.SKEWED.keys(random, 100);
+            for (Run run : List.of(fixture.index(List.of(keys), false), fixture.write(keys))) {
+                byte[] good = fixture.store.get(location(run));
+                for (int at = 0; at < good.length; at++) {
+                    byte[] bad = good.clone();
+                    bad[at] ^= (byte) (1 << random.nextInt(8));
+                    replace(fixture, run, bad);
+                    assertDamaged(fixture, run);
+                }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anUnsortedShardThatAnotherReplacedIsReported(Layout layout) {
+        try (RunFixture fixture = new RunFixture(layout, RunLimits.DEFAULT)) {
+            Run run = fixture.write(List.of(new byte[] {1}));
+            replace(fixture, run, fixture.store.get(location(fixture.write(List.of(new byte[] {2})))));
+
+            assertDamaged(fixture, run);
         }
     }
 

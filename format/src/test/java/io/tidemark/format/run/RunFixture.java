@@ -6,6 +6,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -70,7 +71,7 @@ final class RunFixture implements AutoCloseable {
         return new Run(ids, newFiles.stream().mapToInt(List::size).toArray(), shards);
     }
 
-    /** As a writer does: in memory, and stored in the middle of a larger object. */
+    /** In memory, and stored in the middle of a larger object. */
     Run build(List<byte[]> keys) {
         RunBuilder builder = new RunBuilder(layout, limits);
         builder.add(batch(keys.subList(0, keys.size() / 2)));
@@ -84,6 +85,21 @@ final class RunFixture implements AutoCloseable {
                         .array());
         files.add(keys);
         return new Run(new long[] {files.size() - 1}, new int[] {keys.size()}, List.of(shard.at(location, 7)));
+    }
+
+    /** As a writer does, which sorts only what does not fit an unsorted shard. There must be a key. */
+    Run write(List<byte[]> keys) {
+        PartEntries entries = new PartEntries(layout);
+        entries.add(batch(keys.subList(0, keys.size() / 2)));
+        entries.add(batch(keys.subList(keys.size() / 2, keys.size())));
+        byte[] bytes = entries.finish();
+        Slice slice = new Slice(newLocation(), 0, bytes.length);
+        store.put(slice.location(), bytes);
+        files.add(keys);
+        Shard shard = entries.sorted()
+                ? ShardReader.describe(bytes, slice)
+                : UnsortedShard.ofKeys(bytes, slice, layout, keys.size());
+        return new Run(new long[] {files.size() - 1}, new int[] {keys.size()}, List.of(shard));
     }
 
     List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {

@@ -81,10 +81,13 @@ class RunPropertyTest {
 
     private static Run newRun(RunFixture fixture, Layout layout, KeyShape shape, Random random) {
         Supplier<List<byte[]>> file = () -> shape.keys(random, random.nextInt(4) == 0 ? 0 : random.nextInt(700));
-        int kind = random.nextInt(3);
-        Run run = kind == 0
-                ? fixture.build(file.get())
-                : fixture.index(Stream.generate(file).limit(random.nextInt(6)).toList(), kind == 1);
+        int kind = random.nextInt(4);
+        Run run = switch (kind) {
+            case 0 -> fixture.build(file.get());
+            case 3 -> fixture.write(shape.keys(random, 1 + random.nextInt(700)));
+            default ->
+                fixture.index(Stream.generate(file).limit(random.nextInt(6)).toList(), kind == 1);
+        };
         if (kind == 1) {
             assertThat(fixture.scan(run).stream().sorted())
                     .isEqualTo(fixture.expectedScan(run).stream().sorted().toList());

@@ -1,0 +1,67 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Buffers;
+import io.tidemark.format.key.KeyBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a part's entries for one index: as an {@link UnsortedShard} while they fit one, and else as a sorted one. */
+public final class PartEntries {
+    private static final int MOST_KEY_BYTES = 448 << 10;
+
+    private final Layout layout;
+    private final byte[] lengths = new byte[UnsortedShard.MOST_ROWS];
+    private final byte[] keyBytes = Buffers.take(MOST_KEY_BYTES);
+    private int count;
+    private int keyByteCount;
+    private @Nullable RunBuilder run;
+
+    public PartEntries(Layout layout) {
+        this.layout = layout;
+    }
+
+    /** Takes the keys of the next rows. */
+    public void add(KeyBatch keys) {
+        if (run == null && !keep(keys)) {
+            run = new RunBuilder(layout);
+            run.add(UnsortedShard.open(sealKept(), "a part being written"));
+        }
+        if (run != null) {
+            run.add(keys);
+        }
+    }
+
+    public boolean sorted() {
+        return run != null;
+    }
+
+    /** Ends the collector's use. */
+    public byte[] finish() {
+        return run == null ? sealKept() : run.finish().bytes();
+    }
+
+    /** Returns false, having kept none, if they don't all fit. */
+    private boolean keep(KeyBatch keys) {
+        int[] offsets = keys.offsets();
+        int bytes = offsets[keys.count()] - offsets[0];
+        if (keys.count() > lengths.length - count || bytes > MOST_KEY_BYTES - keyByteCount) {
+            return false;
+        }
+        for (int i = 0; i < keys.count(); i++) {
+            int length = offsets[i + 1] - offsets[i];
+            if (length > UnsortedShard.LONGEST_KEY) {
+                return false;
+            }
+            lengths[count + i] = (byte) length;
+        }
+        System.arraycopy(keys.bytes(), offsets[0], keyBytes, keyByteCount, bytes);
+        count += keys.count();
+        keyByteCount += bytes;
+        return true;
+    }
+
+    private byte[] sealKept() {
+        byte[] sealed = UnsortedShard.seal(lengths, count, keyBytes, keyByteCount);
+        Buffers.giveBack(keyBytes);
+        return sealed;
+    }
+}
