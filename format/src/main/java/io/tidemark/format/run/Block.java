@@ -26,6 +26,11 @@ abstract sealed class Block permits HashBlock, SortedBlock {
     /** How many entries lie below the cut. */
     abstract int rank(Cut cut);
 
+    /** The same, for a merge that has taken the entries before {@code next}, and is about to take those below the cut. */
+    int rankFrom(int next, Cut cut) {
+        return rank(cut);
+    }
+
     abstract long keyHash(int entry);
 
     /** Removes the entries whose ordinal is negative. */

@@ -7,6 +7,9 @@ sealed interface BlockEncoder permits HashEncoder, SortedEncoder {
         return layout == Layout.HASH ? new HashEncoder(sink, limits) : new SortedEncoder(sink, limits, !piece);
     }
 
+    /** Ends the next block early, at this share of its entries. Only while no block is open. */
+    void shortenNextBlock(double share);
+
     /** Writes the open block. Any entry may follow. */
     void finish();
 }

@@ -16,12 +16,14 @@ final class HashEncoder implements BlockEncoder {
     long[] ordinals = {};
     int size;
     private final BlockSink sink;
-    private final int blockEntries;
+    private final int mostEntries;
+    private int blockEntries;
     private byte[] bytes = {};
 
     HashEncoder(BlockSink sink, RunLimits limits) {
         this.sink = sink;
-        this.blockEntries = limits.blockEntries() / 2;
+        this.mostEntries = limits.blockEntries() / 2;
+        this.blockEntries = mostEntries;
     }
 
     /** Makes room for some of the wanted entries, and returns for how many. */
@@ -59,6 +61,12 @@ final class HashEncoder implements BlockEncoder {
         Bits.putLong(bytes, at, 0);
         sink.accept(bytes, at + Bits.PADDING, size, first, last);
         size = 0;
+        blockEntries = mostEntries;
+    }
+
+    @Override
+    public void shortenNextBlock(double share) {
+        blockEntries = 1 + (int) (share * mostEntries);
     }
 
     private int writeGroup(int from, int to, int start) {

@@ -105,8 +105,16 @@ final class HashSorter implements EntrySorter {
         int indexBits = indexBits();
         int partitionShift = KeyHash.BITS - partitionBits;
         int firstIndex = size - from;
-        for (int i = from; i < to; i++) {
-            append((int) (source[i] >>> partitionShift), source[i] << indexBits | (firstIndex + i));
+        long[] only = partitions[0];
+        if (partitionBits == 0 && size + to - from <= only.length) {
+            for (int i = from; i < to; i++) {
+                only[firstIndex + i] = source[i] << indexBits | (firstIndex + i);
+            }
+            sizes[0] += to - from;
+        } else {
+            for (int i = from; i < to; i++) {
+                append((int) (source[i] >>> partitionShift), source[i] << indexBits | (firstIndex + i));
+            }
         }
         size += to - from;
     }

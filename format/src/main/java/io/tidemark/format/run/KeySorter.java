@@ -130,7 +130,7 @@ final class KeySorter implements EntrySorter {
                 keyEnds[group] = keyOffsets[key + 1];
             }
             for (int group = 0; group < groups; group++) {
-                touched[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group]]);
+                touched[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
             }
             for (int group = 0; group < groups; group++) {
                 encoder.key(keyBytes, keyStarts[group], keyEnds[group]);

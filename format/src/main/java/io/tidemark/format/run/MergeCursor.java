@@ -85,7 +85,7 @@ final class MergeCursor {
     /** Hands over all remaining entries below the bound. */
     void moveBelow(@Nullable Cut bound, EntrySorter sorter) {
         while (true) {
-            int end = bound == null ? block.size : block.rank(bound);
+            int end = bound == null ? block.size : block.rankFrom(nextEntry, bound);
             if (end > nextEntry) {
                 sorter.add(block, nextEntry, end);
                 nextEntry = end;

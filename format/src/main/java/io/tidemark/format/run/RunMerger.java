@@ -20,7 +20,9 @@ public final class RunMerger {
     private static final int PARALLEL_READS = 16;
     private static final int LEAST_SHARE_OF_READ_BYTES = 4;
     private static final int MIN_WINDOW_BLOCKS = 8;
-    private static final int INPUTS_PER_WINDOW_BLOCK = 16;
+    private static final int HASH_INPUTS_PER_WINDOW_BLOCK = 16;
+    /** Visiting a sorted input costs several searches, so those windows are larger. */
+    private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 4;
 
     private record Source(ShardAddress address, Renumbering renumbering) {}
 
@@ -49,7 +51,7 @@ public final class RunMerger {
             List<MergeCursor> cursors = open(layout, range, workspace);
             MergeBuffer buffer = new MergeBuffer(
                     cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(cursors.size()));
-            moveWindows(readEach(cursors.size(), number -> cursors.get(number).start(buffer)), range, workspace);
+            moveWindows(layout, readEach(cursors.size(), number -> cursors.get(number).start(buffer)), range, workspace);
             cursors.forEach(MergeCursor::end);
             buffer.giveBack();
             workspace.finish();
@@ -65,10 +67,11 @@ public final class RunMerger {
         return (int) Math.min(ample, limits.mergeReadBytes());
     }
 
-    private static void moveWindows(List<MergeCursor> cursors, RangeMerge range, Workspace workspace) {
+    private static void moveWindows(Layout layout, List<MergeCursor> cursors, RangeMerge range, Workspace workspace) {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
-        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
+        int inputsPerBlock = layout == Layout.HASH ? HASH_INPUTS_PER_WINDOW_BLOCK : SORTED_INPUTS_PER_WINDOW_BLOCK;
+        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / inputsPerBlock);
         do {
             for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
                 BlockStart passed = starts.remove();

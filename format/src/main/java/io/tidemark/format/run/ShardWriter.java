@@ -39,7 +39,12 @@ final class ShardWriter implements BlockSink, AutoCloseable {
 
     /** An encoder whose blocks come here. */
     BlockEncoder encoder() {
-        return BlockEncoder.of(layout, this, limits, piece);
+        BlockEncoder encoder = BlockEncoder.of(layout, this, limits, piece);
+        if (piece) {
+            // Like pieces would begin their blocks at like keys, and a merge's window would hold a block of each or none.
+            encoder.shortenNextBlock(scheduler.random().nextDouble());
+        }
+        return encoder;
     }
 
     @Override

@@ -22,7 +22,8 @@ final class SortedEncoder implements BlockEncoder {
     private static final int ZSTD_LEVEL = 1;
 
     private final BlockSink sink;
-    private final int blockEntries;
+    private final int mostEntries;
+    private int blockEntries;
     private final boolean compress;
 
     // The present key is read where the caller has it, since a copy would stall the comparison that follows.
@@ -47,7 +48,8 @@ final class SortedEncoder implements BlockEncoder {
 
     SortedEncoder(BlockSink sink, RunLimits limits, boolean compress) {
         this.sink = sink;
-        this.blockEntries = limits.blockEntries();
+        this.mostEntries = limits.blockEntries();
+        this.blockEntries = mostEntries;
         this.compress = compress;
     }
 
@@ -175,6 +177,12 @@ final class SortedEncoder implements BlockEncoder {
         keys = 0;
         keyBytes = 0;
         suffixBytes = 0;
+        blockEntries = mostEntries;
+    }
+
+    @Override
+    public void shortenNextBlock(double share) {
+        blockEntries = 1 + (int) (share * mostEntries);
     }
 
     private int writeSuffixes(int start) {
