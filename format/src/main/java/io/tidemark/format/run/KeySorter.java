@@ -11,6 +11,7 @@ final class KeySorter implements EntrySorter {
     private static final int BATCH = 512;
 
     private final KeySort sort;
+    private final byte[] byteOfEach = new byte[BATCH];
     private byte[] keyBytes = new byte[PaddedBytes.PADDING];
     private int[] keyOffsets = {0};
     private int keys;
@@ -106,37 +107,68 @@ final class KeySorter implements EntrySorter {
         entries = 0;
     }
 
-    /** Keys are fetched a batch at a time, in loops with no branch, so that their cache misses overlap. */
     private void drainRows(SortedEncoder encoder) {
         int capacity = Math.min(keys, BATCH) + 1;
         int[] rowOrdinals = new int[capacity];
         int[] groupStarts = new int[capacity];
         int[] keyStarts = new int[capacity];
         int[] keyEnds = new int[capacity];
-        byte[] touched = new byte[capacity];
+        byte[] source = sort.spellsKeys() ? slotsWithPrefix(keyStarts) : keyBytes;
         for (int first = 0; first < keys; first += BATCH) {
-            int count = Math.min(BATCH, keys - first);
-            rowOrdinals[0] = firstRowOrdinal + sort.index(first);
-            int groups = 1;
-            for (int i = 1; i < count; i++) {
-                rowOrdinals[i] = firstRowOrdinal + sort.index(first + i);
-                groupStarts[groups] = i;
-                groups += sort.startsGroup(first + i);
-            }
-            groupStarts[groups] = count;
-            for (int group = 0; group < groups; group++) {
-                int key = rowOrdinals[groupStarts[group]] - firstRowOrdinal;
-                keyStarts[group] = keyOffsets[key];
-                keyEnds[group] = keyOffsets[key + 1];
+            int groups = findGroups(first, rowOrdinals, groupStarts);
+            if (sort.spellsKeys()) {
+                sort.spell(first, groupStarts, groups, source, sort.prefixLength(), slotBytes(), byteOfEach);
+                for (int group = 0; group < groups; group++) {
+                    keyEnds[group] = keyStarts[group] + sort.prefixLength() + byteOfEach[group];
+                }
+            } else {
+                fetchKeys(groups, rowOrdinals, groupStarts, keyStarts, keyEnds);
             }
             for (int group = 0; group < groups; group++) {
-                touched[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
-            }
-            for (int group = 0; group < groups; group++) {
-                encoder.key(keyBytes, keyStarts[group], keyEnds[group]);
+                encoder.key(source, keyStarts[group], keyEnds[group]);
                 encoder.add(rowOrdinals, groupStarts[group], groupStarts[group + 1]);
             }
+            encoder.releaseSource();
         }
+    }
+
+    /** Returns how many keys a batch has. */
+    private int findGroups(int first, int[] rowOrdinals, int[] groupStarts) {
+        int count = Math.min(BATCH, keys - first);
+        rowOrdinals[0] = firstRowOrdinal + sort.index(first);
+        int groups = 1;
+        for (int i = 1; i < count; i++) {
+            rowOrdinals[i] = firstRowOrdinal + sort.index(first + i);
+            groupStarts[groups] = i;
+            groups += sort.startsGroup(first + i);
+        }
+        groupStarts[groups] = count;
+        return groups;
+    }
+
+    /** Brings the keys into the cache, padding included, in loops with no branch, so that their misses overlap. */
+    private void fetchKeys(int groups, int[] rowOrdinals, int[] groupStarts, int[] keyStarts, int[] keyEnds) {
+        for (int group = 0; group < groups; group++) {
+            int key = rowOrdinals[groupStarts[group]] - firstRowOrdinal;
+            keyStarts[group] = keyOffsets[key];
+            keyEnds[group] = keyOffsets[key + 1];
+        }
+        for (int group = 0; group < groups; group++) {
+            byteOfEach[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
+        }
+    }
+
+    private byte[] slotsWithPrefix(int[] starts) {
+        byte[] slots = new byte[starts.length * slotBytes() + PaddedBytes.PADDING];
+        for (int slot = 0; slot < starts.length; slot++) {
+            starts[slot] = slot * slotBytes();
+            System.arraycopy(keyBytes, 0, slots, starts[slot], sort.prefixLength());
+        }
+        return slots;
+    }
+
+    private int slotBytes() {
+        return sort.prefixLength() + KeySort.LONGEST_REST;
     }
 
     private void drainBlocks(SortedEncoder encoder) {

@@ -2,7 +2,6 @@ package io.tidemark.format.sort;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders byte strings of any length, stably, and finds the equal ones. It sorts records that hold a window of each key
@@ -12,8 +11,17 @@ public final class KeySort {
     /** Peak memory for each key. */
     public static final int BYTES_PER_KEY = 2 * Long.BYTES;
 
+    public static final int LONGEST_REST = WindowCode.MAX_WINDOW;
+
     // For fewer keys, setting up a code costs more than it saves.
     private static final int CODE_FROM_KEYS = 512;
+    // Fewer keys fit the cache, and a sample of them would miss too much.
+    private static final int MANY_KEYS = 1 << 16;
+    // A prime, so that it meets every digit of a counter.
+    private static final int SAMPLE_STEP = 31;
+    private static final int PROBES = 64;
+    private static final int NEAR_KEYS = 1024;
+    private static final int NOT_SPELLED = -1;
     private static final int PLAIN_WINDOW = 3;
     private static final int MAX_LEFT = WindowCode.MAX_WINDOW + 1;
     private static final long[] LEADING_BYTES = IntStream.rangeClosed(0, MAX_LEFT)
@@ -22,9 +30,14 @@ public final class KeySort {
 
     private final Strides strides;
     private final RecordSort recordSort;
-    private @Nullable WindowCode code;
-    // While sorting: the window's code, then the index. Afterwards: the index, with the top bit set on a new key.
+    private final WindowCode code = new WindowCode();
+    // While sorting: the window's code, then the index. Afterwards: the index, with the top bit set on a new key,
+    // unless the keys are spelled.
     private long[] records = {};
+    private int count;
+    private int spelledDepth;
+    private boolean sampleMissedKeys;
+    private long[] codes = {};
     private int indexBits;
     private int indexMask;
     // Triples of from, to and depth. Recursion would overflow the stack on keys that are prefixes of each other.
@@ -41,6 +54,8 @@ public final class KeySort {
         if (records.length < count) {
             records = new long[offsets.length];
         }
+        this.count = count;
+        spelledDepth = NOT_SPELLED;
         if (count == 0) {
             return;
         }
@@ -66,7 +81,33 @@ public final class KeySort {
 
     /** 1 if the key at this place differs from the one before it, else 0, so that callers can count without a branch. */
     public int startsGroup(int rank) {
-        return (int) (records[rank] >>> 63);
+        if (!spellsKeys()) {
+            return (int) (records[rank] >>> 63);
+        }
+        return rank == 0 ? 1 : (int) (-((records[rank] ^ records[rank - 1]) >>> indexBits) >>> 63);
+    }
+
+    /** Whether each key is {@link #prefixLength} bytes that all share, and a rest that {@link #spell} gives. */
+    public boolean spellsKeys() {
+        return spelledDepth != NOT_SPELLED;
+    }
+
+    public int prefixLength() {
+        return spelledDepth;
+    }
+
+    /**
+     * Works out the rests of the keys at some places, which is quicker than fetching each from memory. Rest {@code i} begins
+     * at {@code start + i * stride}, and needs room for {@link #LONGEST_REST} bytes.
+     */
+    public void spell(int firstRank, int[] laterBy, int keys, byte[] target, int start, int stride, byte[] lengths) {
+        if (codes.length < keys) {
+            codes = new long[laterBy.length];
+        }
+        for (int i = 0; i < keys; i++) {
+            codes[i] = records[firstRank + laterBy[i]] >>> indexBits;
+        }
+        code.spell(codes, keys, target, start, stride, lengths);
     }
 
     private void sortWindow(byte[] bytes, int[] offsets, int from, int to, int depth) {
@@ -75,23 +116,38 @@ public final class KeySort {
         if (to - from < CODE_FROM_KEYS) {
             longest = loadPlain(bytes, offsets, from, to, depth);
         } else {
-            code = code == null ? new WindowCode() : code;
             code.clear();
             for (int start = from, end; start < to; start = end) {
                 end = strides.end(start, to);
-                longest = Math.max(longest, survey(code, bytes, offsets, start, end, depth));
+                survey(bytes, offsets, start, end, depth, to - from < MANY_KEYS ? 1 : SAMPLE_STEP);
             }
-            window = code.fit(Long.SIZE - indexBits);
-            for (int start = from, end; start < to; start = end) {
-                end = strides.end(start, to);
-                loadCoded(code, bytes, offsets, start, end, depth);
-            }
+            do {
+                window = code.fit(Long.SIZE - indexBits);
+                sampleMissedKeys = false;
+                for (int start = from, end; start < to; start = end) {
+                    end = strides.end(start, to);
+                    longest = Math.max(longest, loadCoded(bytes, offsets, start, end, depth));
+                }
+            } while (sampleMissedKeys);
         }
         recordSort.sort(records, from, to, indexBits);
+        if (to - from == count && count >= MANY_KEYS && longest <= window && scattered()) {
+            spelledDepth = depth;
+            return;
+        }
         markGroups(from, to);
         if (longest > window) {
             findTies(offsets, from, to, depth + window);
         }
+    }
+
+    /** Whether neighbours in the order mostly lie far apart, so that fetching their keys would miss the cache. */
+    private boolean scattered() {
+        return IntStream.range(0, PROBES)
+                        .map(probe -> probe * (count / PROBES))
+                        .filter(rank -> Math.abs(index(rank + 1) - index(rank)) > NEAR_KEYS)
+                        .count()
+                > PROBES / 2;
     }
 
     private int sharedBytes(byte[] bytes, int[] offsets, int from, int to, int depth) {
@@ -109,7 +165,7 @@ public final class KeySort {
         return shared;
     }
 
-    /** Returns the most bytes that a key has left, as far as it matters. So does {@link #survey}. */
+    /** Returns the most bytes that a key has left, as far as it matters. So does {@link #loadCoded}. */
     private int loadPlain(byte[] bytes, int[] offsets, int from, int to, int depth) {
         int longest = 0;
         for (int rank = from; rank < to; rank++) {
@@ -123,30 +179,37 @@ public final class KeySort {
         return longest;
     }
 
-    private int survey(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
+    private void survey(byte[] bytes, int[] offsets, int from, int to, int depth, int step) {
+        WindowCode windowCode = code;
+        for (int rank = from; rank < to; rank += step) {
+            int index = index(rank);
+            int start = offsets[index] + depth;
+            int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
+            windowCode.see(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left);
+        }
+    }
+
+    /** Shows the code any key that it cannot code yet, after which it must be fitted again. */
+    private int loadCoded(byte[] bytes, int[] offsets, int from, int to, int depth) {
+        WindowCode windowCode = code;
         long[] pending = records;
         int mask = indexMask;
+        int shift = indexBits;
         int longest = 0;
         for (int rank = from; rank < to; rank++) {
             int index = (int) pending[rank] & mask;
             int start = offsets[index] + depth;
             int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
-            windowCode.see(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left);
+            long word = PaddedBytes.word(bytes, start) & LEADING_BYTES[left];
+            long coded = windowCode.of(word, left);
+            if (WindowCode.isUnseen(coded)) {
+                windowCode.see(word, left);
+                sampleMissedKeys = true;
+            }
+            pending[rank] = coded << shift | index;
             longest = Math.max(longest, left);
         }
         return longest;
-    }
-
-    private void loadCoded(WindowCode windowCode, byte[] bytes, int[] offsets, int from, int to, int depth) {
-        long[] pending = records;
-        int mask = indexMask;
-        int shift = indexBits;
-        for (int rank = from; rank < to; rank++) {
-            int index = (int) pending[rank] & mask;
-            int start = offsets[index] + depth;
-            int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
-            pending[rank] = windowCode.of(PaddedBytes.word(bytes, start) & LEADING_BYTES[left], left) << shift | index;
-        }
     }
 
     private void markGroups(int from, int to) {
