@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Worker implements AutoCloseable {
     private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration EMPTY_DIRECTORY_INTERVAL = Duration.ofMillis(200);
+    /** Nobody tells a worker that a build has ended. One that only paused reads its pieces from the store. */
+    private static final Duration PIECE_IDLE_TIME = Duration.ofMinutes(1);
 
     private final NodeContext node;
     private final String name;
@@ -43,6 +45,10 @@ public final class Worker implements AutoCloseable {
                 lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
             }
         });
+        lifetime.repeat(
+                "Forgetting pieces",
+                PIECE_IDLE_TIME,
+                lanes.contextOf(Lane.BUILD).runWriter()::forgetUnusedPieces);
     }
 
     /** Answers another worker. */

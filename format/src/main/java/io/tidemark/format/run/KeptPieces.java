@@ -26,6 +26,7 @@ final class KeptPieces extends ForwardingStore {
     private final Deque<Part> oldestFirst = new ArrayDeque<>();
     private final Map<String, NavigableMap<Long, Part>> byLocation = new HashMap<>();
     private long heldBytes;
+    private boolean used;
 
     KeptPieces(ObjectStore store, long budgetBytes) {
         super(store);
@@ -38,9 +39,18 @@ final class KeptPieces extends ForwardingStore {
         oldestFirst.add(part);
         byLocation.computeIfAbsent(location, unused -> new TreeMap<>()).put(offset, part);
         heldBytes += buffer.length;
+        used = true;
         while (heldBytes > budgetBytes) {
             forget(oldestFirst.remove());
         }
+    }
+
+    /** Lets everything go, unless something was kept or read from memory since the last call. */
+    synchronized void forgetIfUnused() {
+        while (!used && !oldestFirst.isEmpty()) {
+            forget(oldestFirst.remove());
+        }
+        used = false;
     }
 
     private void forget(Part part) {
@@ -88,6 +98,7 @@ final class KeptPieces extends ForwardingStore {
             int length = (int) Math.min(slice.length() - copied, part.length() - skipped);
             System.arraycopy(part.buffer(), skipped, target, targetOffset + copied, length);
             copied += length;
+            used = true;
         }
         return true;
     }

@@ -58,6 +58,11 @@ public final class RunWriter {
         return store.kept(slice);
     }
 
+    /** Lets its pieces go, unless one was written or read since the last call. */
+    public void forgetUnusedPieces() {
+        store.forgetIfUnused();
+    }
+
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
     public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {
         ExternalSort.FileKeys keys = new ExternalSort.FileKeys(

@@ -2,10 +2,13 @@ package io.tidemark.format.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.RequestKind;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +22,22 @@ class KeptPiecesTest {
         long withNone = bytesReadByMerge(layout, 0);
         assertThat(bytesReadByMerge(layout, withNone / 2)).isBetween(withNone / 3, withNone * 3 / 4);
         assertThat(bytesReadByMerge(layout, 2 * withNone)).isZero();
+    }
+
+    @Test
+    void piecesGoOnceNobodyHasUsedThemBetweenTwoLooks() {
+        KeptPieces kept = new KeptPieces(new MemoryStore(), 100);
+        Slice slice = new Slice("piece", 0, 3);
+        kept.keep("piece", 0, new byte[] {1, 2, 3}, 3);
+
+        kept.forgetIfUnused();
+        assertThat(kept.kept(slice)).containsExactly(1, 2, 3);
+        kept.forgetIfUnused();
+        assertThat(kept.kept(slice)).containsExactly(1, 2, 3);
+
+        kept.forgetIfUnused();
+        kept.forgetIfUnused();
+        assertThat(kept.kept(slice)).isEmpty();
     }
 
     private static long bytesReadByMerge(Layout layout, long keptBytes) {
