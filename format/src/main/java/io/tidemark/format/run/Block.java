@@ -26,10 +26,11 @@ abstract sealed class Block permits HashBlock, SortedBlock {
     /** How many entries lie below the cut. */
     abstract int rank(Cut cut);
 
-    /** The same, for a merge that has taken the entries before {@code next}, and is about to take those below the cut. */
-    int rankFrom(int next, Cut cut) {
-        return rank(cut);
-    }
+    /**
+     * The same where that is over {@code next}, for a merge that has taken the entries before that one. With many inputs the
+     * block has left the cache since the last call, so this walks and does not search.
+     */
+    abstract int rankFrom(int next, Cut cut);
 
     abstract long keyHash(int entry);
 

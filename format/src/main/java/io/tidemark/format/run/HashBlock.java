@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link HashEncoder} writes. */
 final class HashBlock extends Block {
     private static final long HASH_MASK = (1L << KeyHash.BITS) - 1;
-    private static final int HASHES_PER_CACHE_LINE = 8;
 
     long[] hashes = {};
 
@@ -63,18 +62,10 @@ final class HashBlock extends Block {
         return Search.first(0, size, entry -> reaches(entry, hash, cut));
     }
 
-    /** With many inputs the block has left the cache. A search would wait for each miss, where a walk overlaps them. */
     @Override
     int rankFrom(int next, Cut cut) {
         long hash = HashCuts.hash(cut);
-        int near = next;
-        while (near + HASHES_PER_CACHE_LINE < size && hashes[near + HASHES_PER_CACHE_LINE] < hash) {
-            near += HASHES_PER_CACHE_LINE;
-        }
-        while (near < size && !reaches(near, hash, cut)) {
-            near++;
-        }
-        return near;
+        return Search.firstByWalking(next, size, entry -> reaches(entry, hash, cut));
     }
 
     private boolean reaches(int entry, long hash, Cut cut) {

@@ -55,8 +55,8 @@ final class KeySorter implements EntrySorter {
     @Override
     public void add(Block block, int from, int to) {
         SortedBlock sorted = (SortedBlock) block;
-        int firstKey = sorted.keyOf(from);
-        int endKey = sorted.keyOf(to - 1) + 1;
+        int firstKey = sorted.walkTo(from);
+        int endKey = sorted.walkTo(to - 1) + 1;
         int slot = keys;
         addKeys(sorted.keyBytes, sorted.keyOffsets, firstKey, endKey);
         if (firstEntries.length < keyOffsets.length) {
@@ -154,7 +154,8 @@ final class KeySorter implements EntrySorter {
             keyEnds[group] = keyOffsets[key + 1];
         }
         for (int group = 0; group < groups; group++) {
-            byteOfEach[group] = (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
+            byteOfEach[group] =
+                    (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
         }
     }
 

@@ -21,8 +21,8 @@ public final class RunMerger {
     private static final int LEAST_SHARE_OF_READ_BYTES = 4;
     private static final int MIN_WINDOW_BLOCKS = 8;
     private static final int HASH_INPUTS_PER_WINDOW_BLOCK = 16;
-    /** Visiting a sorted input costs several searches, so those windows are larger. */
-    private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 4;
+    /** Visiting a sorted input costs more, so those windows are larger. */
+    private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 8;
 
     private record Source(ShardAddress address, Renumbering renumbering) {}
 
@@ -51,7 +51,11 @@ public final class RunMerger {
             List<MergeCursor> cursors = open(layout, range, workspace);
             MergeBuffer buffer = new MergeBuffer(
                     cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(cursors.size()));
-            moveWindows(layout, readEach(cursors.size(), number -> cursors.get(number).start(buffer)), range, workspace);
+            moveWindows(
+                    layout,
+                    readEach(cursors.size(), number -> cursors.get(number).start(buffer)),
+                    range,
+                    workspace);
             cursors.forEach(MergeCursor::end);
             buffer.giveBack();
             workspace.finish();

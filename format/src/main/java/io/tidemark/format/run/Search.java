@@ -4,6 +4,8 @@ import java.util.function.IntPredicate;
 
 /** Binary search over anything that has indexes. */
 final class Search {
+    private static final int STRIDE = 8;
+
     private Search() {}
 
     /** The first index that passes a test which all later ones pass too, or {@code to}. */
@@ -19,6 +21,15 @@ final class Search {
             }
         }
         return low;
+    }
+
+    /** As {@link #first}, but it walks from the start, so that its cache misses overlap and warm what comes before the result. */
+    static int firstByWalking(int from, int to, IntPredicate test) {
+        int low = from;
+        while (low + STRIDE < to && !test.test(low + STRIDE - 1)) {
+            low += STRIDE;
+        }
+        return first(low, Math.min(to, low + STRIDE), test);
     }
 
     /** The last of the first {@code count} ascending values that is at most {@code value}; the first one must be. */

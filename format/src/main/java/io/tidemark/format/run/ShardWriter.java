@@ -41,7 +41,8 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     BlockEncoder encoder() {
         BlockEncoder encoder = BlockEncoder.of(layout, this, limits, piece);
         if (piece) {
-            // Like pieces would begin their blocks at like keys, and a merge's window would hold a block of each or none.
+            // Like pieces would begin their blocks at like keys, and a merge's window would hold a block of each or
+            // none.
             encoder.shortenNextBlock(scheduler.random().nextDouble());
         }
         return encoder;

@@ -16,6 +16,7 @@ final class SortedBlock extends Block {
     int keys;
 
     private final Streams streams;
+    private int walkedKey;
 
     /** A block's parts, while it is being decoded. */
     private static final class Streams {
@@ -43,12 +44,14 @@ final class SortedBlock extends Block {
     void clear() {
         super.clear();
         keys = 0;
+        walkedKey = 0;
     }
 
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
         keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0xFFFF, entries + 1);
         size = entries;
+        walkedKey = 0;
         reserve();
         int at = Bits.readStream(bytes, start + Short.BYTES, streams.sharedLengths, 0, keys);
         at = Bits.readStream(bytes, at, streams.suffixLengths, 0, keys);
@@ -145,7 +148,16 @@ final class SortedBlock extends Block {
 
     @Override
     int rank(Cut cut) {
-        int key = Search.first(0, keys, candidate -> compareKey(candidate, cut) >= 0);
+        return rankAt(Search.first(0, keys, key -> compareKey(key, cut) >= 0), cut);
+    }
+
+    @Override
+    int rankFrom(int next, Cut cut) {
+        return rankAt(Search.firstByWalking(walkTo(next), keys, key -> compareKey(key, cut) >= 0), cut);
+    }
+
+    /** @param key the first that is not below the cut's */
+    private int rankAt(int key, Cut cut) {
         return key < keys && compareKey(key, cut) == 0
                 ? rankInKey(firstEntries[key], firstEntries[key + 1], cut)
                 : firstEntries[key];
@@ -155,13 +167,15 @@ final class SortedBlock extends Block {
         return Arrays.compareUnsigned(keyBytes, keyOffsets[key], keyOffsets[key + 1], cut.key(), 0, cut.key().length);
     }
 
-    int keyOf(int entry) {
-        return Search.first(0, keys, key -> firstEntries[key + 1] > entry);
+    /** The key of an entry that is not before the last one asked for. */
+    int walkTo(int entry) {
+        walkedKey = Search.firstByWalking(walkedKey, keys, key -> firstEntries[key + 1] > entry);
+        return walkedKey;
     }
 
     @Override
     long keyHash(int entry) {
-        int key = keyOf(entry);
+        int key = Search.first(0, keys, candidate -> firstEntries[candidate + 1] > entry);
         return KeyHash.of(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
     }
 

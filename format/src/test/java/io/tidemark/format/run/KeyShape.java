@@ -20,6 +20,15 @@ enum KeyShape {
     INTEGERS(random ->
             ByteBuffer.allocate(8).putLong(random.nextInt(1 << 20) - 1000L).array()),
     SHARED_PREFIX(random -> ("PW-2027-" + "0".repeat(150) + random.nextInt(2000)).getBytes(StandardCharsets.UTF_8)),
+    // Short enough to be spelled from their codes, with bytes and lengths so rare that a sample misses them.
+    RARELY_ODD(random -> {
+        byte[] key = ("PW-" + random.nextInt(1_000_000)).getBytes(StandardCharsets.UTF_8);
+        if (random.nextInt(10_000) == 0) {
+            key[3 + random.nextInt(key.length - 3)] = (byte) (random.nextBoolean() ? 0 : 0xFF);
+        }
+        return random.nextInt(20_000) == 0 ? Arrays.copyOf(key, 3 + random.nextInt(9)) : key;
+    }),
+    RARELY_LONG(random -> bytes(random, random.nextInt(30_000) == 0 ? 20 : 6, 10)),
     HIGHEST_BYTES(random -> {
         byte[] key = new byte[120 + random.nextInt(20)];
         Arrays.fill(key, (byte) 0xFF);

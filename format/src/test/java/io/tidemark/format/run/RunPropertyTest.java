@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded trees of builds, drops and merges, with tiny buffers, against an in-memory sort. */
@@ -60,12 +61,32 @@ class RunPropertyTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void manyPiecesMergeInManyWindows(Layout layout) {
+        Random random = new Random(7);
+        try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 24, 1 << 20, 256, 10_000, 0, 1 << 14))) {
+            List<Run> pieces = Stream.generate(() -> fixture.index(List.of(KeyShape.SKEWED.keys(random, 2000)), true))
+                    .limit(150)
+                    .toList();
+            Run merged = fixture.merge(pieces, 2);
+            assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+        }
+    }
+
     static Stream<Arguments> largeCases() {
         Stream<Arguments> hashed =
                 Stream.of(KeyShape.RANDOM_BYTES, KeyShape.FEW_VALUES).map(shape -> Arguments.of(Layout.HASH, shape));
         return Stream.concat(
                 hashed,
-                Stream.of(KeyShape.RANDOM_BYTES, KeyShape.SMALL_ALPHABET, KeyShape.ZEROS, KeyShape.SKEWED)
+                Stream.of(
+                                KeyShape.RANDOM_BYTES,
+                                KeyShape.SMALL_ALPHABET,
+                                KeyShape.ZEROS,
+                                KeyShape.SKEWED,
+                                KeyShape.INTEGERS,
+                                KeyShape.RARELY_ODD,
+                                KeyShape.RARELY_LONG)
                         .map(shape -> Arguments.of(Layout.SORTED, shape)));
     }
 
