@@ -24,7 +24,6 @@ final class SortedBlock extends Block {
         long[] suffixLengths = {};
         long[] entriesLessOne = {};
         long[] gaps = {};
-        final RiceGaps rice = new RiceGaps();
         byte[] suffixes = {};
     }
 
@@ -50,14 +49,14 @@ final class SortedBlock extends Block {
 
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
-        keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0x7FFF, entries + 1);
+        keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0xFFFF, entries + 1);
         size = entries;
         walkedKey = 0;
         reserve();
         int at = Bits.readStream(bytes, start + Short.BYTES, streams.sharedLengths, 0, keys);
         at = Bits.readStream(bytes, at, streams.suffixLengths, 0, keys);
         at = Bits.readStream(bytes, at, streams.entriesLessOne, 0, keys);
-        at = bytes[start + 1] < 0 ? streams.rice.read(bytes, at, streams.entriesLessOne, keys, streams.gaps, size) : Bits.readStream(bytes, at, streams.gaps, 0, size);
+        at = Bits.readStream(bytes, at, streams.gaps, 0, size);
         decodeOrdinals(streams.entriesLessOne, streams.gaps);
         decodeKeys(bytes, at, streams.sharedLengths, streams.suffixLengths);
     }

@@ -33,8 +33,6 @@ final class SortedEncoder implements BlockEncoder {
     private int keyLength = -1;
     private int previousOrdinal;
 
-    private final RiceGaps riceGaps = new RiceGaps();
-    private int span;
     private Cut floor = Cut.START;
     private long[] sharedLengths = {};
     private long[] suffixLengths = {};
@@ -147,7 +145,6 @@ final class SortedEncoder implements BlockEncoder {
         firstEntries[keys++] = size;
         suffixBytes += suffix;
         keyBytes += keyLength;
-        span = Math.max(span, previousOrdinal);
         previousOrdinal = 0;
     }
 
@@ -161,8 +158,7 @@ final class SortedEncoder implements BlockEncoder {
         if (size == 0) {
             return;
         }
-        span = Math.max(span, previousOrdinal);
-        int bound = 64 + 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 2 * PaddedBytes.PADDING;
+        int bound = 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 2 * PaddedBytes.PADDING;
         if (bytes.length < bound) {
             bytes = new byte[bound + bound / 4];
         }
@@ -170,12 +166,11 @@ final class SortedEncoder implements BlockEncoder {
         for (int i = 0; i < keys; i++) {
             entriesLessOne[i] = (i + 1 < keys ? firstEntries[i + 1] : size) - firstEntries[i] - 1;
         }
-        boolean rice = !compress && keys > 1;
-        Bits.putLong(bytes, 0, keys | (rice ? 0x8000 : 0));
+        Bits.putLong(bytes, 0, keys);
         int at = Bits.writeStream(sharedLengths, 0, keys, bytes, Short.BYTES);
         at = Bits.writeStream(suffixLengths, 0, keys, bytes, at);
         at = Bits.writeStream(entriesLessOne, 0, keys, bytes, at);
-        at = writeSuffixes(rice ? riceGaps.write(gaps, size, entriesLessOne, keys, span, bytes, at) : Bits.writeStream(gaps, 0, size, bytes, at));
+        at = writeSuffixes(Bits.writeStream(gaps, 0, size, bytes, at));
         Arrays.fill(bytes, at, at + PaddedBytes.PADDING, (byte) 0);
         sink.accept(bytes, at + PaddedBytes.PADDING, size, floor, cutAtKey(keyLength, previousOrdinal));
         size = 0;
