@@ -38,7 +38,7 @@ public record NodeContext(
                         store,
                         scheduler,
                         new ParquetFiles(store, scheduler, cache),
-                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes() / 3 * 2)),
+                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes())),
                 new PieceExchange(null));
     }
 
