@@ -3,6 +3,7 @@ package io.tidemark.core;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,10 +26,14 @@ public record Envelope(String magic, int version) {
     }
 
     public byte[] seal(byte[] body) {
-        ByteBuffer sealed = ByteBuffer.allocate(body.length + OVERHEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        sealed.put(magic.getBytes(StandardCharsets.US_ASCII))
-                .put((byte) version)
-                .put(body);
+        return seal(body.length, target -> target.put(body));
+    }
+
+    /** Spares a copy of the body, which {@code writeBody} puts, whole, into a little-endian buffer. */
+    public byte[] seal(int bodyLength, Consumer<ByteBuffer> writeBody) {
+        ByteBuffer sealed =
+                ByteBuffer.allocate(Math.addExact(bodyLength, OVERHEAD_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+        writeBody.accept(sealed.put(magic.getBytes(StandardCharsets.US_ASCII)).put((byte) version));
         return sealed.putInt(checksum(sealed.array(), 0, sealed.position())).array();
     }
 

@@ -3,7 +3,6 @@ package io.tidemark.format.key;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * The stored {@link KeyHash}es of a part's record keys, in row order.
@@ -22,11 +21,11 @@ public final class HashList {
     }
 
     public static byte[] seal(long[] hashes, int count) {
-        ByteBuffer packed = ByteBuffer.allocate(count * HASH_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int i = 0; i < count; i++) {
-            packed.putInt((int) hashes[i]).putShort((short) (hashes[i] >>> Integer.SIZE));
-        }
-        return ENVELOPE.seal(packed.array());
+        return ENVELOPE.seal(count * HASH_BYTES, packed -> {
+            for (int i = 0; i < count; i++) {
+                packed.putInt((int) hashes[i]).putShort((short) (hashes[i] >>> Integer.SIZE));
+            }
+        });
     }
 
     public static long[] open(byte[] sealed, String location) {

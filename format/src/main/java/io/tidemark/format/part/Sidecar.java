@@ -5,7 +5,6 @@ import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +42,12 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
         for (byte[] section : sections.values()) {
             length = Math.addExact(length, SECTION_HEADER_BYTES + section.length);
         }
-        ByteBuffer body = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-        body.putInt(rows).putLong(dataSize).putInt(footerChecksum).putInt(sections.size());
-        sections.forEach((id, bytes) -> body.putLong(id).putInt(bytes.length).put(bytes));
-        unsorted.forEach(body::putLong);
-        return (unsorted.isEmpty() ? VERSION_1 : VERSION_2).seal(body.array());
+        return (unsorted.isEmpty() ? VERSION_1 : VERSION_2).seal(length, body -> {
+            body.putInt(rows).putLong(dataSize).putInt(footerChecksum).putInt(sections.size());
+            sections.forEach(
+                    (id, bytes) -> body.putLong(id).putInt(bytes.length).put(bytes));
+            unsorted.forEach(body::putLong);
+        });
     }
 
     static Sidecar decode(byte[] stored, String location) {

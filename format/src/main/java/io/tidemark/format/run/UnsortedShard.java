@@ -7,7 +7,6 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -42,9 +41,11 @@ public final class UnsortedShard {
         int least = 0;
         int greatest = 0;
         for (int row = 1; row < rows; row++) {
-            if (compare(keys, row, least) < 0) {
+            // A commit waits for this, and most keys are ruled out by their first byte.
+            int first = firstByte(keys, row);
+            if (first <= firstByte(keys, least) && compare(keys, row, least) < 0) {
                 least = row;
-            } else if (compare(keys, row, greatest) >= 0) {
+            } else if (first >= firstByte(keys, greatest) && compare(keys, row, greatest) >= 0) {
                 greatest = row;
             }
         }
@@ -71,12 +72,9 @@ public final class UnsortedShard {
 
     /** @param lengths one for each key */
     static byte[] seal(byte[] lengths, int count, byte[] keyBytes, int keyByteCount) {
-        return KEYS.seal(ByteBuffer.allocate(Integer.BYTES + count + keyByteCount)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(count)
-                .put(lengths, 0, count)
-                .put(keyBytes, 0, keyByteCount)
-                .array());
+        return KEYS.seal(
+                Integer.BYTES + count + keyByteCount,
+                body -> body.putInt(count).put(lengths, 0, count).put(keyBytes, 0, keyByteCount));
     }
 
     static KeyBatch open(byte[] sealed, String location) {
@@ -119,6 +117,12 @@ public final class UnsortedShard {
     private static Shard hashed(byte[] bytes, Slice slice, int rows) {
         Cut last = HashCuts.cut((1L << KeyHash.BITS) - 1, rows - 1);
         return new Shard(slice, DIRECTORY_LENGTH, checksum(bytes), rows, HashCuts.cut(0, 0), last, List.of());
+    }
+
+    /** The empty key comes before all others. */
+    private static int firstByte(KeyBatch keys, int row) {
+        int start = keys.offsets()[row];
+        return start == keys.offsets()[row + 1] ? -1 : Byte.toUnsignedInt(keys.bytes()[start]);
     }
 
     private static int compare(KeyBatch keys, int row, int other) {
