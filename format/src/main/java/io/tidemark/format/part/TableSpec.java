@@ -2,7 +2,6 @@ package io.tidemark.format.part;
 
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 
@@ -10,10 +9,6 @@ import java.util.List;
 public record TableSpec(String id, long instant, Schema schema, List<IndexSpec> indexes) {
     /** Whether the index's entries are the very hashes that a part's key set has. */
     boolean hashesRecordKey(IndexSpec index) {
-        return index.layout() == Layout.HASH
-                && index.columns().stream()
-                        .map(Column::id)
-                        .toList()
-                        .equals(schema.keyColumns().stream().map(Column::id).toList());
+        return index.layout() == Layout.HASH && index.encodesKeyOf(schema);
     }
 }
