@@ -84,10 +84,7 @@ final class Mutations {
                     "settle-repeats",
                     "Settling from a pack checks each row whose hash has a second write",
                     "Find no such hash",
-                    new Edit(
-                            "TailIndex",
-                            "segments.forEach(segment -> segment.forEachHash(hash ->",
-                            "segments.stream().limit(0).forEach(segment -> segment.forEachHash(hash ->")),
+                    new Edit("TailIndex", "(seen.mayContain(hash) ? again : seen).add(hash)", "seen.add(hash)")),
             new Mutation(
                     "settle-debt",
                     "Settling reads the key columns of the record-key index's debt",
