@@ -116,15 +116,10 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public boolean isApartFromIngest(String location) {
+    public Place placeOf(String location) {
         return remoteHostOf(holder(location))
-                .filter(host -> !ingestHosts.contains(host))
-                .isPresent();
-    }
-
-    @Override
-    public boolean isOnThisMachine(String location) {
-        return remoteHostOf(holder(location)).isEmpty();
+                .map(host -> ingestHosts.contains(host) ? Place.WITH_INGEST : Place.APART_FROM_INGEST)
+                .orElse(Place.THIS_MACHINE);
     }
 
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */

@@ -59,14 +59,8 @@ public interface ObjectStore extends AutoCloseable {
         return 1 << 20;
     }
 
-    /** Whether the location is on a machine that holds neither the log nor uploads, so that no commit queues behind it. */
-    default boolean isApartFromIngest(String location) {
-        return false;
-    }
-
-    /** Whether the location is in a folder, or behind a loopback endpoint. */
-    default boolean isOnThisMachine(String location) {
-        return false;
+    default Place placeOf(String location) {
+        return Place.WITH_INGEST;
     }
 
     /** For unique names only. */

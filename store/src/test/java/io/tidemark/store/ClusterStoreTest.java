@@ -50,7 +50,7 @@ class ClusterStoreTest extends StoreContract {
         try (ClusterStore store = new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain)) {
             return List.of("tables/t/work/x", "tables/t/uploads/x", "log/t/1", "s3://data/file", "file:///file")
                     .stream()
-                    .filter(store::isApartFromIngest)
+                    .filter(location -> store.placeOf(location) == Place.APART_FROM_INGEST)
                     .toList();
         }
     }

@@ -3,6 +3,7 @@ package io.tidemark.engine.pace;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Place;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -76,6 +77,10 @@ public final class LaneStore extends ForwardingStore {
         Map<Boolean, List<String>> areApart =
                 locations.stream().collect(Collectors.partitioningBy(this::isApartFromIngest));
         areApart.forEach((isApart, some) -> (isApart ? apart : inner).delete(some));
+    }
+
+    private boolean isApartFromIngest(String location) {
+        return inner.placeOf(location) == Place.APART_FROM_INGEST;
     }
 
     private boolean lately(long nanos) {

@@ -27,6 +27,10 @@ final class Spacing {
         rate = newRate;
     }
 
+    synchronized boolean limited() {
+        return Double.isFinite(rate);
+    }
+
     synchronized double heldShare() {
         grant();
         return held.value();

@@ -13,7 +13,6 @@ public final class Throttle {
     private final Scheduler scheduler;
     private final Spacing spacing;
     private final RequestWindow window;
-    private volatile boolean limited;
 
     public Throttle(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -29,7 +28,6 @@ public final class Throttle {
 
     /** For stores whose queues delay no write: any number of requests may be in flight. */
     public void setSpacing(double rate) {
-        limited = Double.isFinite(rate);
         spacing.setRate(rate);
     }
 
@@ -40,7 +38,7 @@ public final class Throttle {
     }
 
     boolean limited() {
-        return limited;
+        return spacing.limited();
     }
 
     <T> T pass(double load, Supplier<T> request) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Place;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +16,8 @@ class LaneStoreTest {
     private final LaneStore store = new LaneStore(
             new ForwardingStore(new MemoryStore()) {
                 @Override
-                public boolean isApartFromIngest(String location) {
-                    return location.startsWith("apart/");
+                public Place placeOf(String location) {
+                    return location.startsWith("apart/") ? Place.APART_FROM_INGEST : Place.WITH_INGEST;
                 }
             },
             clock);

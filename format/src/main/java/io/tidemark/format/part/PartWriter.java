@@ -7,6 +7,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Place;
 import io.tidemark.store.Upload;
 import java.time.Duration;
 import java.util.Collections;
@@ -78,7 +79,9 @@ public final class PartWriter {
             Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
             Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
-            Duration most = store.isOnThisMachine(token.sidecarLocation()) ? storing.plus(MOST_OWN_TIME) : storing;
+            Duration most = store.placeOf(token.sidecarLocation()) == Place.THIS_MACHINE
+                    ? storing.plus(MOST_OWN_TIME)
+                    : storing;
             return token.writtenIn(Collections.min(List.of(scheduler.since(startNanos), most)))
                     .toString();
         } finally {

@@ -20,6 +20,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Place;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -124,8 +125,8 @@ class PartTest {
                                 : method.invoke(scheduler, arguments));
         ObjectStore placed = new ForwardingStore(store) {
             @Override
-            public boolean isOnThisMachine(String location) {
-                return storeIsHere;
+            public Place placeOf(String location) {
+                return storeIsHere ? Place.THIS_MACHINE : Place.WITH_INGEST;
             }
         };
         Iterator<Object[]> rows = LongStream.of(millisForRow * 1_000_000)

@@ -2,6 +2,7 @@ package io.tidemark.store.wrapper;
 
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Place;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import java.util.List;
@@ -102,13 +103,8 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public boolean isApartFromIngest(String location) {
-        return inner.isApartFromIngest(location);
-    }
-
-    @Override
-    public boolean isOnThisMachine(String location) {
-        return inner.isOnThisMachine(location);
+    public Place placeOf(String location) {
+        return inner.placeOf(location);
     }
 
     @Override
