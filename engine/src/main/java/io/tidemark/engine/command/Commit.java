@@ -94,20 +94,19 @@ public record Commit(
         }
         if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
             term.board()
-                    .wrote(write(
-                            term, committed, writingTime.plus(term.scheduler().since(startNanos))));
+                    .wrote(write(term, committed, writingTime, term.scheduler().since(startNanos)));
         }
         return instant;
     }
 
-    private static Write write(Term term, Committed committed, Duration time) {
+    private static Write write(Term term, Committed committed, Duration writing, Duration call) {
         long bytes = committed.parts().stream()
                 .map(Part::data)
                 .filter(Objects::nonNull)
                 .mapToLong(ParquetSource::size)
                 .sum();
         TableState state = term.state();
-        return new Write(state.id(), time, bytes, TableJobs.roundsIn(state.tail(), term.settings()));
+        return new Write(state.id(), writing, call, bytes, TableJobs.roundsIn(state.tail(), term.settings()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.pace.Gaps;
 import io.tidemark.engine.pace.Governor;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Write;
@@ -65,12 +66,14 @@ public final class TaskBoard {
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final Governor governor;
     private final WritesInFlight writes;
+    private final Gaps gaps;
     private int slots;
     private long reservedUntilNanos;
     private int usefulUpkeepTasks = Integer.MAX_VALUE;
     private long nextLeaseId;
 
-    public TaskBoard(Scheduler scheduler) {
+    public TaskBoard(Scheduler scheduler, boolean storeIsNear) {
+        this.gaps = storeIsNear ? Gaps.CLEAN : Gaps.WITH_AFTERMATH;
         this.scheduler = scheduler;
         this.reservedUntilNanos = scheduler.nanoTime();
         this.governor = new Governor(scheduler.nanoTime());
@@ -201,6 +204,7 @@ public final class TaskBoard {
         if (!queue(Lane.BUILD).isEmpty()) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
+        governor.workIn(worksInGaps(now) ? gaps : Gaps.NONE);
         governor.onlyApart(tasksOnlyApart(Lane.UPKEEP), tasksOnlyApart(Lane.BUILD));
         usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
         dispatch(Share.FAIR);
@@ -297,13 +301,15 @@ public final class TaskBoard {
 
     private Duration standstill(Seat seat) {
         long now = scheduler.nanoTime();
-        return seats.size() <= MOST_WORKERS_THAT_STAND_STILL && seat.mayDelayWrites() && !governor.upkeepIsBehind(now)
-                ? writes.standstill(now)
-                : Duration.ZERO;
+        return worksInGaps(now) && seat.mayDelayWrites() ? writes.standstill(now) : Duration.ZERO;
+    }
+
+    private boolean worksInGaps(long now) {
+        return seats.size() <= MOST_WORKERS_THAT_STAND_STILL && writes.leaveGaps(now) && !governor.upkeepIsBehind(now);
     }
 
     private void announceStandstill() {
-        if (seats.size() <= MOST_WORKERS_THAT_STAND_STILL) {
+        if (worksInGaps(scheduler.nanoTime())) {
             seats.values().forEach(this::announceStandstill);
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.pace;
 
 import io.tidemark.engine.task.Lane;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +28,28 @@ public final class Governor {
 
     private static final double WRITES_PER_SECOND_OF_FULL_WEIGHT = 8;
     private static final double AMPLE_RATE_PER_TASK = 100;
+    private static final double AMPLE_RATE_APART = 400;
+    private static final double AMPLE_RATE_IN_FOLDERS = 3000;
     private static final int LEAST_UPKEEP_TASKS = 4;
     private static final int MOST_TABLES = 256;
+    /** A store's pause of some tens of milliseconds is lost in longer writes, as on S3. */
+    private static final Duration QUICK_WRITE = Duration.ofMillis(100);
 
     private final Map<String, UsualLatency> usualByTable = new LinkedHashMap<>(16, 0.75f, true);
     private final LaneRate upkeep;
     private final LaneRate build;
-    private final ApartRate apart;
+    /** Work on stores apart from ingest can delay a write only through a network or a machine that both use. */
+    private final PatientRate apart;
+
+    private final PatientRate buildInCleanGaps;
     private final IngestRate ingest;
+    private Gaps gaps = Gaps.NONE;
 
     public Governor(long nowNanos) {
         upkeep = new LaneRate(false, nowNanos);
         build = new LaneRate(true, nowNanos);
-        apart = new ApartRate(nowNanos);
+        apart = new PatientRate(AMPLE_RATE_APART, nowNanos);
+        buildInCleanGaps = new PatientRate(AMPLE_RATE_IN_FOLDERS, nowNanos);
         ingest = new IngestRate(nowNanos);
     }
 
@@ -58,6 +68,10 @@ public final class Governor {
     public void running(int upkeepTasks, int buildTasks, long nowNanos) {
         upkeep.setTasks(upkeepTasks, nowNanos);
         build.setTasks(buildTasks, nowNanos);
+    }
+
+    public void workIn(Gaps now) {
+        gaps = now;
     }
 
     /** How many of the running tasks are on workers that need none of their lane's rate. */
@@ -109,24 +123,29 @@ public final class Governor {
                 ? new Pace(
                         LEAST_QUICK_RATE + QUICK_RATE_PER_WRITE * ingest.writesPerSecond(),
                         upkeep.ratePerTask(),
-                        build.ratePerTask(),
+                        Math.max(build.ratePerTask(), gaps == Gaps.CLEAN ? buildInCleanGaps.ratePerTask() : 0),
                         apart.ratePerTask())
                 : Pace.UNLIMITED;
     }
 
     private void steer(Write write, boolean wasPaced, long nowNanos) {
         UsualLatency usual = usualOf(write.table());
-        long nanos = write.time().toNanos();
+        long nanos = usual.wholeNanos(write);
         long startNanos = nowNanos - nanos;
         List<LaneRate> lanes = List.of(upkeep, build);
-        boolean undisturbed = apart.resting(startNanos)
+        List<PatientRate> patient = List.of(apart, buildInCleanGaps);
+        if (gaps == Gaps.CLEAN && build.busySince(startNanos)) {
+            buildInCleanGaps.used(nowNanos);
+        }
+        boolean undisturbed = patient.stream().allMatch(rate -> rate.resting(startNanos))
                 && lanes.stream()
                         .allMatch(lane -> !lane.busySince(startNanos) || (wasPaced && lane.restedAtFloor(startNanos)));
         if (usual.known() && wasPaced) {
             double weight = WRITES_PER_SECOND_OF_FULL_WEIGHT / ingest.writesPerSecond();
             UsualLatency.Verdict verdict = usual.judge(nanos);
+            build.setWary(gaps == Gaps.WITH_AFTERMATH && usual.median().compareTo(QUICK_WRITE) < 0);
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
-            apart.adjust(verdict, startNanos, nowNanos);
+            patient.forEach(rate -> rate.adjust(verdict, startNanos, nowNanos));
         }
         if (usual.addAndTellIfTooKind(nanos, undisturbed, ingest.writesPerSecond(), nowNanos)) {
             lanes.forEach(LaneRate::startOver);

@@ -23,12 +23,14 @@ final class LaneRate {
     /** Bounds the load for the second in which every worker turns to the shared stores at once. */
     private static final double MOST_OVERSHOOT = 8;
 
+    private static final double FLOORS_OF_A_WARY_RUSH = 5;
     private static final double NEAR_FLOOR = 1.25;
     /** The stall that drove a rate to its floor holds up the next writes too. */
     private static final long AFTERMATH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final boolean eager;
     private final Rush rush = new Rush();
+    private boolean wary;
     private double rate;
     private double floor;
     private long aboveFloorNanos;
@@ -52,8 +54,9 @@ final class LaneRate {
     }
 
     void setFloor(double newFloor, long nowNanos) {
+        // A rate that only the floor has raised, as one large commit does, is untested.
+        rate = rate <= floor ? newFloor : Math.max(rate, newFloor);
         floor = newFloor;
-        rate = Math.max(rate, floor);
         if (rate > floor * NEAR_FLOOR) {
             aboveFloorNanos = nowNanos;
         }
@@ -64,6 +67,11 @@ final class LaneRate {
             busyNanos = nowNanos;
         }
         tasks = count;
+    }
+
+    /** For when most writes are shielded, so that they tell of harm only long after the others have felt it. */
+    void setWary(boolean isWary) {
+        wary = isWary;
     }
 
     void setTasksOnlyApart(int count) {
@@ -107,7 +115,8 @@ final class LaneRate {
                             * (verdict.stalled() ? cutForStall(verdict, weight, startNanos, nowNanos) : CUT_IF_SLOW),
                     nowNanos);
         } else if (limiting(nowNanos)) {
-            rate *= Math.exp(weight * (eager && rush.isOn(nowNanos) ? Rush.GROWTH : GROWTH));
+            boolean mayRush = eager && !(wary && rate > floor * FLOORS_OF_A_WARY_RUSH);
+            rate *= Math.exp(weight * (mayRush && rush.isOn(nowNanos) ? Rush.GROWTH : GROWTH));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.engine.pace;
 
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class UsualLatency {
     private final RecentTimes last = new RecentTimes(SAMPLES_OF_A_FALL);
     private final RecentTimes lastFew = new RecentTimes(LEAST_SAMPLES);
     private final Bursts bursts = new Bursts();
+    private final RecentTimes writing = new RecentTimes(LEAST_SAMPLES);
+    private long writingMedian;
     private long lastMedian;
     private RecentTimes undisturbed = new RecentTimes(MOST_SAMPLES);
     private RecentTimes.@Nullable Quantiles usual;
@@ -64,8 +67,21 @@ final class UsualLatency {
         }
     }
 
+    /** A writer that only registers files doesn't say how long they took, so it is taken to be like the others. */
+    long wholeNanos(Write write) {
+        long told = write.writing().toNanos();
+        if (told > 0 && writing.add(told) % SAMPLES_BETWEEN_MEDIANS == 0) {
+            writingMedian = writing.quantiles().p50();
+        }
+        return (told > 0 ? told : writingMedian) + write.call().toNanos();
+    }
+
     boolean known() {
         return usual != null;
+    }
+
+    Duration median() {
+        return Duration.ofNanos(Objects.requireNonNull(usual).p50());
     }
 
     Verdict judge(long nanos) {
@@ -73,7 +89,7 @@ final class UsualLatency {
         // A few samples have no p99 to speak of, so the tail is taken to be at least exponential. And one burst of
         // lookups must not excuse stalls for minutes.
         long spread = known.p90() - known.p50();
-        long p99 = Math.clamp(known.p99(), known.p90() + spread * 3 / 2, known.p90() + spread * 3);
+        long p99 = Math.clamp(known.p99(), known.p90() + spread * 3 / 2, known.p90() + spread * 2);
         // Index entries make every write a little slower, and no yielding changes that.
         long shift = Math.clamp(lastMedian - known.p50(), 0, (long) (MOST_SHIFT * known.p50()));
         return new Verdict(above(nanos - shift, known.p90(), MARGIN), (nanos - shift) / (p99 * MARGIN + NOISE_NANOS));

@@ -12,7 +12,6 @@ public final class WritesInFlight {
     /** A writer may die, or hold its commit back for minutes. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
-    /** Busier ingest leaves no gaps worth waiting for, and has only the pace. */
     private static final double MOST_SHARE_OF_TIME = 0.5;
 
     private static final double MEMORY_SECONDS = 3;
@@ -38,12 +37,16 @@ public final class WritesInFlight {
         }
     }
 
+    /** Whether the writes leave gaps that are worth waiting for. */
+    public boolean leaveGaps(long nowNanos) {
+        passTime(nowNanos);
+        return inFlight.value() <= MOST_SHARE_OF_TIME;
+    }
+
     /** How much longer to stand still, unless the writes end sooner. */
     public Duration standstill(long nowNanos) {
         passTime(nowNanos);
-        return deadlines.isEmpty() || inFlight.value() > MOST_SHARE_OF_TIME
-                ? Duration.ZERO
-                : Duration.ofNanos(deadlines.getLast() - nowNanos);
+        return deadlines.isEmpty() ? Duration.ZERO : Duration.ofNanos(deadlines.getLast() - nowNanos);
     }
 
     private void passTime(long nowNanos) {

@@ -59,7 +59,7 @@ public final class Server implements AutoCloseable {
                 imports,
                 scratch,
                 new KeptHashes(),
-                new TaskBoard(node.scheduler()),
+                new TaskBoard(node.scheduler(), node.store().isNear()),
                 new Lifetime(node.scheduler()),
                 new Candidacy());
         this.catalog = new Catalog(node.store());

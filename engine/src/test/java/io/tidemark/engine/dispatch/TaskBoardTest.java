@@ -30,34 +30,36 @@ class TaskBoardTest {
 
     private long now;
     private long sequence;
-    private final TaskBoard board = new TaskBoard(new Scheduler() {
-        private final Random random = new Random(1);
+    private final TaskBoard board = new TaskBoard(
+            new Scheduler() {
+                private final Random random = new Random(1);
 
-        @Override
-        public long nowMillis() {
-            return 0;
-        }
+                @Override
+                public long nowMillis() {
+                    return 0;
+                }
 
-        @Override
-        public long nanoTime() {
-            return now;
-        }
+                @Override
+                public long nanoTime() {
+                    return now;
+                }
 
-        @Override
-        public RandomGenerator random() {
-            return random;
-        }
+                @Override
+                public RandomGenerator random() {
+                    return random;
+                }
 
-        @Override
-        public <T> CompletableFuture<T> fork(Supplier<T> work) {
-            return CompletableFuture.completedFuture(work.get());
-        }
+                @Override
+                public <T> CompletableFuture<T> fork(Supplier<T> work) {
+                    return CompletableFuture.completedFuture(work.get());
+                }
 
-        @Override
-        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
-            return future.isDone();
-        }
-    });
+                @Override
+                public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+                    return future.isDone();
+                }
+            },
+            false);
 
     @Test
     void aSilentWorkersTaskGoesToAnother() {
@@ -71,7 +73,7 @@ class TaskBoardTest {
 
     @Test
     void aBuildDoesNotTakeUpkeepsSlotsWhileTheTailIsOverlong() {
-        board.wrote(new Write("t", Duration.ofMillis(10), 1000, 4));
+        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
         submit(Lane.BUILD, 20);
         List<Message.Assignment> share = poll("worker");
         assertThat(share).hasSize(2);
@@ -192,7 +194,7 @@ class TaskBoardTest {
         board.partBegins();
         assertThat(standstill("worker", running, new StoreUse(0, false, true))).isZero();
         assertThat(standstill("worker", running)).isPositive();
-        board.wrote(new Write("t", Duration.ofMillis(10), 1000, 4));
+        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
         assertThat(standstill("worker", running)).isZero();
     }
 

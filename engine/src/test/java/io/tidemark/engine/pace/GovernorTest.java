@@ -182,7 +182,9 @@ class GovernorTest {
         now += 1000 * MILLI;
         for (int i = 0; i < 6; i++) {
             governor.wrote(
-                    new Write("table", Duration.ofMillis(900 - 100 * i), BYTES, roundsInTail), SLOTS, now + i * MILLI);
+                    new Write("table", Duration.ZERO, Duration.ofMillis(900 - 100 * i), BYTES, roundsInTail),
+                    SLOTS,
+                    now + i * MILLI);
         }
         assertThat(governor.pace(now).build()).isBetween(before / 2, before / 1.25);
     }
@@ -225,6 +227,49 @@ class GovernorTest {
                 .isEqualTo(governor.pace(now).build());
         buildApart(5, used -> 1);
         assertThat(governor.pace(now).apartOf(Lane.BUILD)).isInfinite();
+    }
+
+    @Test
+    void aBuildInCleanGapsHasNoLimitUntilItDoesHarm() {
+        governor.workIn(Gaps.CLEAN);
+        idle(60, 1);
+        assertThat(build(120, used -> 1)).isGreaterThan(0.95 * DEMAND);
+        build(30, used -> used > 1000 ? 3 : 1);
+        assertThat(build(120, used -> used > 1000 ? 3 : 1)).isLessThan(1200);
+    }
+
+    @Test
+    void aBuildInGapsWithAnAftermathRushesOnlyALittleWay() {
+        governor.workIn(Gaps.WITH_AFTERMATH);
+        idle(60, 1);
+        assertThat(build(10, used -> 1)).isBetween(300.0, 1000.0);
+    }
+
+    @Test
+    void longWritesGiveNoReasonToBeWary() {
+        gapMillis = 800;
+        governor.workIn(Gaps.WITH_AFTERMATH);
+        idle(60, 20);
+        build(10, used -> 20);
+        assertThat(build(60, used -> 20)).isGreaterThan(0.9 * DEMAND);
+    }
+
+    @Test
+    void oneHugeCommitLeavesNoHighPaceBehind() {
+        governor.wrote(new Write("table", Duration.ZERO, Duration.ofMillis(10), 10L << 30, 1), SLOTS, now);
+        idle(60, 1);
+        assertThat(governor.pace(now).build()).isLessThan(150);
+    }
+
+    @Test
+    void aRegisteredFileIsTakenToHaveBeenWrittenAsFastAsParts() {
+        UsualLatency usual = new UsualLatency();
+        Duration call = Duration.ofMillis(5);
+        for (int i = 0; i < 8; i++) {
+            usual.wholeNanos(new Write("table", Duration.ofMillis(20), call, BYTES, 1));
+        }
+        assertThat(usual.wholeNanos(new Write("table", Duration.ZERO, call, BYTES, 1)))
+                .isEqualTo(25 * MILLI);
     }
 
     @Test
@@ -290,6 +335,6 @@ class GovernorTest {
         now += gapMillis * MILLI;
         long nanos = (long) ((10 + random.nextExponential() * 3) * MILLI * slowdown);
         times.add(nanos);
-        governor.wrote(new Write("table", Duration.ofNanos(nanos), BYTES, roundsInTail), SLOTS, now);
+        governor.wrote(new Write("table", Duration.ZERO, Duration.ofNanos(nanos), BYTES, roundsInTail), SLOTS, now);
     }
 }

@@ -95,6 +95,7 @@ public final class PackedKeys implements KeySource {
         scheduler.map(List.copyOf(byChunk.entrySet()), PARALLEL_CHUNKS, ofChunk -> {
             List<KeyBlocks> blocks = blocksOf(ofChunk.getKey(), scheduler);
             for (PartKeys part : ofChunk.getValue()) {
+                scheduler.giveWay();
                 int index = Objects.requireNonNull(places.get(new PartId(part))).index();
                 found.put(part, blocks.get(index).keys(Objects.requireNonNull(positions.get(part))));
             }

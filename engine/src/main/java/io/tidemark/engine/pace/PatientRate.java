@@ -3,12 +3,10 @@ package io.tidemark.engine.pace;
 import java.time.Duration;
 
 /**
- * The {@link Load} a second that one task may put on stores apart from ingest. Such work can delay a write only through a network
- * or a machine that both use. So it has no limit until writes are slow more often than chance explains.
+ * The {@link Load} a second of one task whose work is unlikely to delay a write. It has no limit until writes are slow more often
+ * than chance explains.
  */
-final class ApartRate {
-    /** More than a task can use. */
-    private static final double AMPLE = 400;
+final class PatientRate {
     /** Below the pace of any lane, which then applies. */
     private static final double LEAST = 5;
     /** The logarithm of a step. */
@@ -24,13 +22,16 @@ final class ApartRate {
     /** Workers report about once a second. */
     private static final long REPORT_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private final double ample;
     private boolean judged;
     private double rate = LEAST;
     private double evidence;
     private long usedNanos;
     private long slowNanos;
 
-    ApartRate(long nowNanos) {
+    /** @param ample more than a task can use */
+    PatientRate(double ample, long nowNanos) {
+        this.ample = ample;
         usedNanos = nowNanos - REPORT_LIFE_NANOS;
         slowNanos = nowNanos;
     }
@@ -48,11 +49,11 @@ final class ApartRate {
     void adjust(UsualLatency.Verdict verdict, long startNanos, long nowNanos) {
         if (!judged) {
             judged = true;
-            rate = AMPLE;
+            rate = ample;
         }
         if (!verdict.slow() || !usedAt(startNanos)) {
             evidence = Math.max(0, evidence + IF_USUAL);
-            rate = Math.min(AMPLE, rate * Math.exp(GROWTH));
+            rate = Math.min(ample, rate * Math.exp(GROWTH));
         } else if (startNanos - slowNanos >= 0) {
             // Writes that were in flight together tell of one delay.
             slowNanos = nowNanos;
@@ -65,7 +66,7 @@ final class ApartRate {
     }
 
     double ratePerTask() {
-        return rate < AMPLE ? rate : Double.POSITIVE_INFINITY;
+        return rate < ample ? rate : Double.POSITIVE_INFINITY;
     }
 
     private boolean usedAt(long nanos) {
