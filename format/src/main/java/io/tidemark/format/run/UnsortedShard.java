@@ -49,14 +49,11 @@ public final class UnsortedShard {
                 greatest = row;
             }
         }
+        int checksum = checksum(bytes);
+        // Like parts would all give the same sample, if each took it from the same row.
+        Cut sample = cut(keys, Math.floorMod(checksum, rows));
         return new Shard(
-                slice,
-                DIRECTORY_LENGTH,
-                checksum(bytes),
-                rows,
-                cut(keys, least),
-                cut(keys, greatest),
-                List.of(cut(keys, rows / 2)));
+                slice, DIRECTORY_LENGTH, checksum, rows, cut(keys, least), cut(keys, greatest), List.of(sample));
     }
 
     /** The same for the hashes with which a key set begins, as a shard of the hash layout. */
@@ -116,7 +113,10 @@ public final class UnsortedShard {
 
     private static Shard hashed(byte[] bytes, Slice slice, int rows) {
         Cut last = HashCuts.cut((1L << KeyHash.BITS) - 1, rows - 1);
-        return new Shard(slice, DIRECTORY_LENGTH, checksum(bytes), rows, HashCuts.cut(0, 0), last, List.of());
+        int checksum = checksum(bytes);
+        // Hashes spread evenly, so any random point will do for a sample.
+        Cut sample = HashCuts.cut(Integer.toUnsignedLong(checksum) << (KeyHash.BITS - Integer.SIZE), 0);
+        return new Shard(slice, DIRECTORY_LENGTH, checksum, rows, HashCuts.cut(0, 0), last, List.of(sample));
     }
 
     /** The empty key comes before all others. */
