@@ -10,20 +10,31 @@ import java.util.random.RandomGenerator;
 
 /** The scheduler of background work. A thread that {@linkplain #giveWay gives way} waits while a write is in flight. */
 public final class Standstill implements Scheduler {
+    /** A server stops its workers for at most half of the time, but the stops of several servers add up. */
+    private static final double MOST_SHARE_OF_TIME = 0.75;
+
     private record Stop(long untilNanos, CompletableFuture<Boolean> lifted) {}
 
     private final Scheduler inner;
     private final Map<String, Stop> stops = new ConcurrentSkipListMap<>();
+    private final BusyShare stopped;
 
     public Standstill(Scheduler inner) {
         this.inner = inner;
+        this.stopped = new BusyShare(inner.nanoTime());
     }
 
     /** Replaces that server's last word. A stop ends by itself, so a lost message costs little. */
-    public void set(String server, Duration length) {
-        Stop replaced = length.isPositive()
-                ? stops.put(server, new Stop(nanoTime() + length.toNanos(), new CompletableFuture<>()))
+    public synchronized void set(String server, Duration length) {
+        long now = nanoTime();
+        Stop replaced = length.isPositive() && stopped.value(now) <= MOST_SHARE_OF_TIME
+                ? stops.put(server, new Stop(now + length.toNanos(), new CompletableFuture<>()))
                 : stops.remove(server);
+        long leftNanos = stops.values().stream()
+                .mapToLong(stop -> stop.untilNanos() - now)
+                .max()
+                .orElse(0);
+        stopped.busyUntil(now + leftNanos, now);
         if (replaced != null) {
             replaced.lifted().complete(true);
         }

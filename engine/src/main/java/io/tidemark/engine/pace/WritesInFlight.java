@@ -14,48 +14,44 @@ public final class WritesInFlight {
 
     private static final double MOST_SHARE_OF_TIME = 0.5;
 
-    private static final double MEMORY_SECONDS = 3;
-
     private final Deque<Long> deadlines = new ArrayDeque<>();
-    private final HeldShare inFlight = new HeldShare(MEMORY_SECONDS);
-    private long passedNanos;
+    private final BusyShare inFlight;
 
     public WritesInFlight(long nowNanos) {
-        passedNanos = nowNanos;
+        inFlight = new BusyShare(nowNanos);
     }
 
     /** For a part that is being written, or a commit call. */
     public void begin(long nowNanos) {
-        passTime(nowNanos);
+        forgetOverdue(nowNanos);
         deadlines.add(nowNanos + LONGEST_WAIT.toNanos());
+        inFlight.busyUntil(deadlines.getLast(), nowNanos);
     }
 
     public void end(int count, long nowNanos) {
-        passTime(nowNanos);
+        forgetOverdue(nowNanos);
         for (int i = 0; i < count && !deadlines.isEmpty(); i++) {
             deadlines.remove();
+        }
+        if (deadlines.isEmpty()) {
+            inFlight.busyUntil(nowNanos, nowNanos);
         }
     }
 
     /** Whether the writes leave gaps that are worth waiting for. */
     public boolean leaveGaps(long nowNanos) {
-        passTime(nowNanos);
-        return inFlight.value() <= MOST_SHARE_OF_TIME;
+        return inFlight.value(nowNanos) <= MOST_SHARE_OF_TIME;
     }
 
     /** How much longer to stand still, unless the writes end sooner. */
     public Duration standstill(long nowNanos) {
-        passTime(nowNanos);
+        forgetOverdue(nowNanos);
         return deadlines.isEmpty() ? Duration.ZERO : Duration.ofNanos(deadlines.getLast() - nowNanos);
     }
 
-    private void passTime(long nowNanos) {
-        long passed = nowNanos - passedNanos;
-        long busy = deadlines.isEmpty() ? 0 : Math.min(passed, deadlines.getLast() - passedNanos);
-        inFlight.pass(busy / 1e9, (passed - busy) / 1e9);
+    private void forgetOverdue(long nowNanos) {
         while (!deadlines.isEmpty() && deadlines.element() - nowNanos <= 0) {
             deadlines.remove();
         }
-        passedNanos = nowNanos;
     }
 }

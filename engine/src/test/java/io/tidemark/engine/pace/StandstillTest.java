@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.store.MemoryStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class StandstillTest {
@@ -37,6 +38,27 @@ class StandstillTest {
         };
         standstill.giveWay();
         assertThat(clock.seconds()).isEqualTo(0.2);
+    }
+
+    @Test
+    void serversThatTakeTurnsDoNotStopAWorkerForGood() {
+        List<String> servers = List.of("a", "b", "c");
+        AtomicInteger turn = new AtomicInteger();
+        clock.afterSleep = () -> {
+            if (clock.seconds() < 60) {
+                standstill.set(servers.get(turn.getAndIncrement() % servers.size()), Duration.ofMillis(100));
+            }
+        };
+        clock.afterSleep.run();
+        standstill.giveWay();
+        assertThat(clock.seconds()).isBetween(3.0, 5.0);
+
+        clock.afterSleep = () -> {};
+        clock.sleep(Duration.ofSeconds(1));
+        double rested = clock.seconds();
+        standstill.set("a", Duration.ofMillis(100));
+        standstill.giveWay();
+        assertThat(clock.seconds()).isGreaterThan(rested);
     }
 
     @Test
