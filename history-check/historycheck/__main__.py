@@ -31,7 +31,7 @@ def main() -> int:
         case "node-options":
             print(*NODE_OPTIONS)
         case "record":
-            record(options.dir, options.url, options.worker, options.lake, options.seed, options.seconds, options.rate)
+            record(options)
         case "judge":
             return _judge(options.dir)
         case "victim":
@@ -64,6 +64,9 @@ def _parser() -> argparse.ArgumentParser:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=60, help="how long the load lasts (default: 60)")
     load.add_argument("--rate", type=float, default=1, help="multiplies the clients' pace (default: 1)")
+    load.add_argument(
+        "--lull", type=float, default=0, help="seconds for which the last builds stand half done (default: 0)"
+    )
     load.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables"
     )
@@ -98,6 +101,7 @@ def _parser() -> argparse.ArgumentParser:
         "--url", action="append", required=True, help="a server; give each. The token is $TIDEMARK_TOKEN"
     )
     remote.add_argument("--worker", action="append", default=[], help="a worker's URL, to count its reads from peers")
+    remote.add_argument("--java-writer", help="the URL of a running 'check-history java-writer URL SERVER_URL...'")
     remote.add_argument("--lake", help="a folder or s3://bucket/prefix that the servers --allow, for registered files")
 
     commands.add_parser("judge", help="judge a record").add_argument(

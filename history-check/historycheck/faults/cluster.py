@@ -33,6 +33,7 @@ NODE_OPTIONS = [
     "--set=pack_parts=4",
     "--set=file_rows=500",
 ]
+_CHECK_HISTORY = Path(__file__).parents[3] / "bin/check-history"
 _LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
 
@@ -44,6 +45,7 @@ class Cluster:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
+        self.java_writer: Node
         self.client_environment: dict[str, str] = {}
         self.network = Network() if separate else None
         self.store_disk: Disk | None = None
@@ -75,6 +77,8 @@ class Cluster:
             self.workers = [await self._start_node("worker", number) for number in range(workers)]
             for node in self.nodes:
                 await self.until_healthy(node)
+            self.java_writer = self._start_java_writer()
+            await self.until_healthy(self.java_writer)
             yield
 
     async def until_healthy(self, node: Node) -> None:
@@ -110,6 +114,16 @@ class Cluster:
         node.start()
         self._cleanup.callback(node.kill)
         return node
+
+    def _start_java_writer(self) -> Node:
+        """It runs beside the clients, and reaches the store with no link between."""
+        url, name = f"http://{_LOOPBACK}:{next(self._ports)}", "java-writer"
+        command = [str(_CHECK_HISTORY), name, url, *(server.url for server in self.servers)]
+        log = self._folder / f"{name}.log"
+        writer = Node(name, _LOOPBACK, url, url, self._folder / name, log, command, self._environment)
+        writer.start()
+        self._cleanup.callback(writer.kill)
+        return writer
 
     def _disk(self, mount: Path) -> Disk:
         disk = Disk(mount)

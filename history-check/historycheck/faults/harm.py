@@ -50,9 +50,16 @@ def _stop(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
         for node in victims:
             cluster.network.unplug(node.host)
             node.kill()
-        for disk in [cluster.store_disk] * (kind.victims == "all") + [node.disk for node in victims]:
+        if _cuts_the_store(cluster, kind):
+            cluster.java_writer.kill()
+        for disk in [cluster.store_disk] * _cuts_the_store(cluster, kind) + [node.disk for node in victims]:
             if disk:
                 disk.cut_power()
+
+
+def _cuts_the_store(cluster: Cluster, kind: Kind) -> bool:
+    """A folder store serves one machine, so its direct writer loses power with it."""
+    return bool(cluster.store_disk) and kind.process == "power" and kind.victims == "all"
 
 
 async def _restart(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
@@ -68,6 +75,8 @@ async def _restart(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:
             node.empty_disk()
         node.start()
     await asyncio.gather(*map(cluster.until_healthy, victims))
+    if _cuts_the_store(cluster, kind):
+        cluster.java_writer.start()
 
 
 def _routes(cluster: Cluster, kind: Kind, victims: list[Node]) -> list[tuple[str, str]]:

@@ -27,6 +27,7 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "takeovers": _takeovers(calls),
         "commits": len(acknowledged),
         "commits_after_unknown": sum(commit.first.unknown for commit in acknowledged),
+        "commits_by_java": sum(commit.first.request["request_id"].startswith("java-") for commit in acknowledged),
         "commits_in_doubt": sum(commit.in_doubt for commit in commits),
         "commits_dated_ahead": _dated_ahead(calls, acknowledged),
         "scans": sum(call.kind == "scan" and call.ok for call in calls),

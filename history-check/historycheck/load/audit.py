@@ -1,12 +1,13 @@
 """The last calls, once the faults are over: every server must answer, and builds must end."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .operator import Builder
-from .session import Index
+from .session import Client, Index
 
 
-def audit(builder: Builder) -> None:
+def audit(builder: Builder, lull_seconds: float) -> None:
     for index in builder.session.indexes:
         builder.insist("limit", {"max_rows_per_second": None}, index.note())
 
@@ -17,7 +18,9 @@ def audit(builder: Builder) -> None:
     builder.insist("status", {}, aborted.note())
     builder.drop(aborted)
 
-    builder.create(max_rows_per_second=None)
+    _build_beside_a_compaction(builder)
+    if lull_seconds:
+        _build_with_a_lull(builder, lull_seconds)
     for index in builder.session.indexes:
         if _becomes_ready(builder, index):
             _look_up_everywhere(builder, index, quiet=True)
@@ -26,6 +29,25 @@ def audit(builder: Builder) -> None:
         builder.insist("scan", {}, {"final": True}, server)
     builder.insist("scan", {"at": builder.session.latest_instant})
     builder.insist("table", {})
+
+
+def _build_beside_a_compaction(builder: Builder) -> None:
+    """Nothing is being written, so an index that had no debt must get none from the compaction's files."""
+    with ThreadPoolExecutor() as threads:
+        compaction = threads.submit(Client(builder.session, "compactor").insist, "compact", {"purge": True})
+        index = builder.create(max_rows_per_second=None)
+        ready = _becomes_ready(builder, index)
+        while ready and not compaction.done():
+            _look_up_everywhere(builder, index, quiet=True)
+        compaction.result()
+
+
+def _build_with_a_lull(builder: Builder, seconds: float) -> None:
+    """Idle workers let their pieces go, and the build must then finish from the store."""
+    index = builder.create(max_rows_per_second=1)
+    time.sleep(seconds)
+    builder.insist("status", {}, index.note())
+    builder.insist("limit", {"max_rows_per_second": None}, index.note())
 
 
 def _becomes_ready(builder: Builder, index: Index) -> bool:

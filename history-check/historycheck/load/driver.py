@@ -2,10 +2,10 @@
 
 import signal
 import threading
+from argparse import Namespace
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 from ..record import NO_REPLY, Call, Recorder, now
 from .api import Api
@@ -23,19 +23,18 @@ LOAD_BEGINS = "The load begins."
 _PATIENCE_SECONDS = 180
 
 
-def record(
-    folder: Path, servers: list[str], workers: list[str], lake: str | None, seed: int, seconds: float, rate: float
-) -> None:
+def record(options: Namespace) -> None:
     """SIGTERM ends the load early. The audit follows in either case."""
-    recorder = Recorder(folder)
+    recorder = Recorder(options.dir)
     api = Api(recorder, ALL_COLUMNS)
-    run = Run(api, servers, Lake(lake) if lake else None, seed, rate, deadline=now() + _PATIENCE_SECONDS)
-    sessions = [Session(run, table) for table in tables(seed)]
+    lake = Lake(options.lake) if options.lake else None
+    run = Run(api, options.url, lake, options.seed, options.rate, deadline=now() + _PATIENCE_SECONDS)
+    sessions = [Session(run, table) for table in tables(options.seed)]
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
-        run.stopping.wait(seconds)
-        run.deadline = now() + _PATIENCE_SECONDS
+        run.stopping.wait(options.seconds)
+        run.deadline = now() + _PATIENCE_SECONDS + options.lull
         run.stopping.set()
 
     try:
@@ -44,9 +43,11 @@ def record(
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
-        clients += [partial(_read_totals, run, worker) for worker in workers]
+        clients += [partial(_read_totals, run, worker) for worker in options.worker]
+        if options.java_writer:
+            clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
-        _together(run, (partial(audit, builder) for builder in builders))
+        _together(run, (partial(audit, builder, options.lull) for builder in builders))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
     finally:

@@ -60,7 +60,7 @@ class Builder(Client):
         for poll in itertools.count():
             if not self.rest(0.2):
                 break
-            status = self.call("status", {}, index.note())
+            status = self.call("status", self.random.choice([{}, {}, {"wait_ms": 500}]), index.note())
             if status.error == "not_found" or status.reply.get("state") in ("ready", "failed"):
                 return status.reply.get("state")
             if poll == action_poll and action == "drop":

@@ -30,6 +30,8 @@ INDEXES = [
 ]
 
 _AREAS = ["E", "EC", "N", "SW", "Å"]
+# A writer sorts a part's entries only if one of its keys is long. It leaves those of other small parts to their readers.
+_LONG_POSTCODE = "SW" + "9" * 130
 
 
 @dataclass(frozen=True)
@@ -61,6 +63,8 @@ class Table:
                 return f"S{int(self.ids * random.random() ** 3)}"
             case "seq":
                 return random.randrange(4)
+            case "postcode" if random.random() < 0.01:
+                return _LONG_POSTCODE + str(random.randrange(3))
             case "postcode":
                 return f"{random.choice(_AREAS)}{int(40 * random.random() ** 2)}"
             case "weight":
