@@ -71,6 +71,11 @@ class Api:
             status, reply = response.status, _decode(request, response, content, self._columns)
         return self.recorder.add(Call(kind, table, server, start, end, request, status, reply, note))
 
+    def hang_up(self) -> None:
+        """Closes this thread's connections. A server closes idle ones, and the next call on one would get no reply."""
+        for connection in vars(self._thread).values():
+            connection.close()
+
     def _connection(self, server: str, timeout: float) -> http.client.HTTPConnection:
         connections: dict[str, http.client.HTTPConnection] = vars(self._thread)
         if server not in connections:

@@ -45,6 +45,7 @@ def _build_beside_a_compaction(builder: Builder) -> None:
 def _build_with_a_lull(builder: Builder, seconds: float) -> None:
     """Idle workers let their pieces go, and the build must then finish from the store."""
     index = builder.create(max_rows_per_second=1)
+    builder.run.api.hang_up()
     time.sleep(seconds)
     builder.insist("status", {}, index.note())
     builder.insist("limit", {"max_rows_per_second": None}, index.note())

@@ -30,7 +30,7 @@ INDEXES = [
 ]
 
 _AREAS = ["E", "EC", "N", "SW", "Å"]
-# A writer sorts a part's entries only if one of its keys is long. It leaves those of other small parts to their readers.
+# A writer sorts a small part's entries only if one of its keys is long, and otherwise leaves that to their readers.
 _LONG_POSTCODE = "SW" + "9" * 130
 
 
