@@ -138,8 +138,8 @@ class PieceExchangeTest {
     private List<Integer> mergeOn(NodeContext worker) {
         List<Run> pieces = List.of(new Run(new long[] {0}, new int[] {ROWS}, piece.list()));
         return MergePlan.ranges(pieces, MergePlan.cuts(Layout.HASH, pieces, 3)).stream()
-                .flatMap(range ->
-                        new MergeRange(Layout.HASH, range, List.of(piece.keeper()), OUTPUT).run(worker).list().stream())
+                .flatMap(range -> new MergeRange(Layout.HASH, range, List.of(piece.keeper()), List.of(), OUTPUT)
+                        .run(worker).list().stream())
                 .map(Shard::checksum)
                 .toList();
     }

@@ -110,7 +110,8 @@ final class CommitLoader {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
-        PartLoader loader = new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep);
+        PartLoader loader =
+                new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep, this::keepEntries);
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
         List<ParquetSource> sources = catalog == null ? inspectFiles() : catalog.sources();
@@ -142,6 +143,12 @@ final class CommitLoader {
                         ? Map.of()
                         : catalog.deleted().vectors(),
                 catalog == null ? SnapshotTerms.NONE : catalog.terms());
+    }
+
+    private void keepEntries(Slice slice, byte[] bytes) {
+        if (!node.store().isNear()) {
+            leader.entries().keep(slice, bytes);
+        }
     }
 
     private List<ParquetSource> inspectFiles() {

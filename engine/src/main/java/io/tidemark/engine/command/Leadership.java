@@ -1,6 +1,7 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.engine.job.IndexJobs;
+import io.tidemark.engine.job.KeptEntries;
 import io.tidemark.engine.job.ReadPins;
 import io.tidemark.engine.job.TableJobs;
 import io.tidemark.engine.job.Term;
@@ -13,15 +14,18 @@ public record Leadership(
         Term term,
         ImportPolicy imports,
         KeptHashes hashes,
+        KeptEntries entries,
         IndexJobs indexes,
         TableJobs jobs,
         ReadPins readPins,
         AlterationGate alterations) {
-    public static Leadership begin(Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes) {
-        IndexJobs indexes = new IndexJobs(term);
+    public static Leadership begin(
+            Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
+        IndexJobs indexes = new IndexJobs(term, entries);
         TableJobs jobs = new TableJobs(term, timeline, indexes);
         indexes.startMissing();
         jobs.start();
-        return new Leadership(term, imports, hashes, indexes, jobs, new ReadPins(term), new AlterationGate(term));
+        return new Leadership(
+                term, imports, hashes, entries, indexes, jobs, new ReadPins(term), new AlterationGate(term));
     }
 }

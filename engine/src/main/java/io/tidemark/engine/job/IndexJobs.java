@@ -15,9 +15,11 @@ public final class IndexJobs {
     private record Jobs(IndexSpec index, Build build, RunUpkeep runs) {}
 
     private final Term term;
+    private final KeptEntries entries;
     private final Map<Long, Jobs> byIndex = new TreeMap<>();
 
-    public IndexJobs(Term term) {
+    public IndexJobs(Term term, KeptEntries entries) {
+        this.entries = entries;
         this.term = term;
     }
 
@@ -48,7 +50,8 @@ public final class IndexJobs {
     private Jobs start(Index index) {
         long id = index.id();
         DebtPayer debt = new DebtPayer(term, index.spec());
-        Jobs jobs = new Jobs(index.spec(), new Build(term, index.spec(), debt), new RunUpkeep(term, index.spec()));
+        Jobs jobs =
+                new Jobs(index.spec(), new Build(term, index.spec(), debt), new RunUpkeep(term, index.spec(), entries));
         String subject = " index " + index.name() + " of table " + term.state().name();
         DuplicateReport duplicates = new DuplicateReport(term, id);
         term.lifetime()

@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.task.Enclosure;
 import io.tidemark.engine.task.IndexFiles;
 import io.tidemark.engine.task.MergeRange;
 import io.tidemark.engine.task.Shards;
@@ -51,10 +52,15 @@ final class IndexTasks {
     }
 
     static CompletableFuture<List<Shard>> merge(
-            Job job, TaskGroup group, IndexSpec index, RangeMerge range, List<String> keepers) {
+            Job job,
+            TaskGroup group,
+            IndexSpec index,
+            RangeMerge range,
+            List<String> keepers,
+            List<Enclosure> enclosures) {
         return range.inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : job.run(new MergeRange(index.layout(), range, keepers, job.output()), group)
+                : job.run(new MergeRange(index.layout(), range, keepers, enclosures, job.output()), group)
                         .thenApply(Shards::list);
     }
 

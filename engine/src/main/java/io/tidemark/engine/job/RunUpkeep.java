@@ -26,11 +26,13 @@ final class RunUpkeep {
 
     private final Term term;
     private final IndexSpec index;
+    private final KeptEntries entries;
     private final Set<Long> merging = ConcurrentHashMap.newKeySet();
 
-    RunUpkeep(Term term, IndexSpec index) {
+    RunUpkeep(Term term, IndexSpec index, KeptEntries entries) {
         this.term = term;
         this.index = index;
+        this.entries = entries;
     }
 
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
@@ -133,7 +135,7 @@ final class RunUpkeep {
                 inputs,
                 Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
-                .map(range -> IndexTasks.merge(job, tasks, index, range, List.of()))
+                .map(range -> IndexTasks.merge(job, tasks, index, range, List.of(), entries.take(range)))
                 .toList());
         return Run.merged(inputs, shards.stream().flatMap(List::stream).toList());
     }

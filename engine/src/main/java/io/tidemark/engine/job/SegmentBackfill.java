@@ -193,7 +193,7 @@ final class SegmentBackfill {
                 .toArray()) {
             pacer.pay(job, costOfRange);
             RangeMerge range = ranges.get(number);
-            merging.add(job.vital(IndexTasks.merge(job, group, index, range, keepers.of(range))
+            merging.add(job.vital(IndexTasks.merge(job, group, index, range, keepers.of(range), List.of())
                     .thenAccept(shards -> job.record(
                             new RangeMerged(index.id(), segment.fromId(), cuts.instant(), number, shards)))));
         }

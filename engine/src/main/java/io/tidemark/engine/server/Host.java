@@ -3,6 +3,7 @@ package io.tidemark.engine.server;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.job.KeptEntries;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
@@ -14,6 +15,7 @@ record Host(
         ImportPolicy imports,
         Scratch scratch,
         KeptHashes hashes,
+        KeptEntries entries,
         TaskBoard board,
         Lifetime lifetime,
         Candidacy candidacy) {}

@@ -7,6 +7,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.job.KeptEntries;
 import io.tidemark.engine.read.TableReader;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
@@ -59,6 +60,7 @@ public final class Server implements AutoCloseable {
                 imports,
                 scratch,
                 new KeptHashes(),
+                new KeptEntries(),
                 new TaskBoard(node.scheduler(), node.store().isNear()),
                 new Lifetime(node.scheduler()),
                 new Candidacy());

@@ -185,7 +185,8 @@ final class Succession {
                 new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
                 timeline,
                 host.imports(),
-                host.hashes());
+                host.hashes(),
+                host.entries());
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();

@@ -14,7 +14,9 @@ import java.util.Map;
  *
  * @param keepers for each input, the URL of a worker that may have it in memory, or the empty string; or none at all
  */
-public record MergeRange(Layout layout, RangeMerge range, List<String> keepers, Output output) implements Task<Shards> {
+public record MergeRange(
+        Layout layout, RangeMerge range, List<String> keepers, List<Enclosure> enclosures, Output output)
+        implements Task<Shards> {
     @Override
     public Shards run(NodeContext node) {
         Map<String, String> byLocation = new HashMap<>();
@@ -27,7 +29,7 @@ public record MergeRange(Layout layout, RangeMerge range, List<String> keepers, 
                         .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
             }
         }
-        return node.pieces().merge(node, byLocation, store -> merge(node, store));
+        return node.pieces().merge(node, byLocation, store -> merge(node, Enclosure.before(store, enclosures)));
     }
 
     private Shards merge(NodeContext node, ObjectStore store) {

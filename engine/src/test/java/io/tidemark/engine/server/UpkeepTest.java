@@ -16,6 +16,7 @@ import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.read.Condition;
 import io.tidemark.engine.read.ReadOptions;
 import io.tidemark.engine.task.TakeSurvey;
 import io.tidemark.engine.worker.Worker;
@@ -88,6 +89,35 @@ class UpkeepTest {
                 .hasSize(2 * 40)
                 .doesNotHaveDuplicates();
         assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void theFirstMergeOfCommitsRunsReadsNoneOfThemAgain() {
+        settings = settings.with(Map.of("task_rows", "10000"));
+        Server server = startWithCommits(1, Retention.DEFAULT);
+        List<String> columns = List.of("id", "version");
+        columns.forEach(column ->
+                server.execute("t", new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0))));
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("version").ready());
+        reads.clear();
+
+        for (int i = 0; i < 7; i++) {
+            write(server);
+        }
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").indexes().values().stream()
+                        .allMatch(index -> index.coverage().runs().size() == 1));
+
+        assertThat(reads).noneMatch(location -> location.endsWith(".part"));
+        model.forEach((id, version) -> {
+            try (Answer answer =
+                    server.reader("t").lookup("version", _ -> Condition.equalTo(version), ReadOptions.LATEST)) {
+                assertThat(answer.next()).containsExactly(id, version);
+                assertThat(answer.stats().filesScanned()).isZero();
+            }
+        });
     }
 
     @Test

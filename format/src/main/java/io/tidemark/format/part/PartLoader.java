@@ -26,15 +26,24 @@ public final class PartLoader {
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
     private final BiConsumer<KeysRef, byte[]> keySets;
+    private final BiConsumer<Slice, byte[]> unsortedShards;
 
     public PartLoader(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
-        this(store, scheduler, parquet, (keys, bytes) -> {});
+        this(store, scheduler, parquet, (keys, bytes) -> {}, (slice, bytes) -> {});
     }
 
-    /** @param keySets is shown the bytes of each part's key set */
+    /**
+     * @param keySets is shown the bytes of each part's key set
+     * @param unsortedShards is shown bytes that begin with those of each unsorted shard
+     */
     public PartLoader(
-            ObjectStore store, Scheduler scheduler, ParquetFiles parquet, BiConsumer<KeysRef, byte[]> keySets) {
+            ObjectStore store,
+            Scheduler scheduler,
+            ParquetFiles parquet,
+            BiConsumer<KeysRef, byte[]> keySets,
+            BiConsumer<Slice, byte[]> unsortedShards) {
         this.keySets = keySets;
+        this.unsortedShards = unsortedShards;
         this.store = store;
         this.scheduler = scheduler;
         this.parquet = parquet;
@@ -59,6 +68,13 @@ public final class PartLoader {
                 keySets.accept(
                         part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
             }
+            part.entries().forEach((index, shards) -> {
+                if (sidecar.unsorted().contains(index)) {
+                    byte[] section = sidecar.sections()
+                            .getOrDefault(index, sidecar.sections().get(Sidecar.KEYS));
+                    unsortedShards.accept(shards.get(0).slice(), Objects.requireNonNull(section));
+                }
+            });
             return part;
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(
