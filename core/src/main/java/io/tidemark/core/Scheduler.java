@@ -45,6 +45,9 @@ public interface Scheduler {
     /** Long work calls this about once a millisecond. In the background, it then waits for any write in flight. */
     default void giveWay() {}
 
+    /** Lets any thread that is waiting for this one's core run first. */
+    default void offerCore() {}
+
     default CompletableFuture<?> start(Runnable work) {
         return fork(() -> {
             work.run();

@@ -60,6 +60,12 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck")
+    public void offerCore() {
+        Thread.yield();
+    }
+
+    @Override
     public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
         return future.isDone() || blocking(() -> block(future, timeout));
     }

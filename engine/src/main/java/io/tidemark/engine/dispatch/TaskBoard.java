@@ -2,7 +2,6 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.pace.Gaps;
 import io.tidemark.engine.pace.Governor;
 import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.Write;
@@ -66,17 +65,15 @@ public final class TaskBoard {
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final Governor governor;
     private final WritesInFlight writes;
-    private final Gaps gaps;
     private int slots;
     private long reservedUntilNanos;
     private int usefulUpkeepTasks = Integer.MAX_VALUE;
     private long nextLeaseId;
 
-    public TaskBoard(Scheduler scheduler, boolean storeIsNear) {
-        this.gaps = storeIsNear ? Gaps.CLEAN : Gaps.WITH_AFTERMATH;
+    public TaskBoard(Scheduler scheduler, boolean storeIsFolder) {
         this.scheduler = scheduler;
         this.reservedUntilNanos = scheduler.nanoTime();
-        this.governor = new Governor(scheduler.nanoTime());
+        this.governor = new Governor(storeIsFolder, scheduler.nanoTime());
         this.writes = new WritesInFlight(scheduler.nanoTime());
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
@@ -204,7 +201,7 @@ public final class TaskBoard {
         if (!queue(Lane.BUILD).isEmpty()) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
-        governor.workIn(worksInGaps(now) ? gaps : Gaps.NONE);
+        governor.setInGaps(worksInGaps(now));
         governor.onlyApart(tasksOnlyApart(Lane.UPKEEP), tasksOnlyApart(Lane.BUILD));
         usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
         dispatch(Share.FAIR);

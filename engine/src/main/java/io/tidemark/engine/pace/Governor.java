@@ -43,9 +43,11 @@ public final class Governor {
 
     private final PatientRate buildInCleanGaps;
     private final IngestRate ingest;
-    private Gaps gaps = Gaps.NONE;
+    private final boolean storeIsFolder;
+    private boolean inGaps;
 
-    public Governor(long nowNanos) {
+    public Governor(boolean storeIsFolder, long nowNanos) {
+        this.storeIsFolder = storeIsFolder;
         upkeep = new LaneRate(false, nowNanos);
         build = new LaneRate(true, nowNanos);
         apart = new PatientRate(AMPLE_RATE_APART, nowNanos);
@@ -70,8 +72,9 @@ public final class Governor {
         build.setTasks(buildTasks, nowNanos);
     }
 
-    public void workIn(Gaps now) {
-        gaps = now;
+    /** Whether tasks stand still for each write. */
+    public void setInGaps(boolean worksInGaps) {
+        inGaps = worksInGaps;
     }
 
     /** How many of the running tasks are on workers that need none of their lane's rate. */
@@ -123,7 +126,7 @@ public final class Governor {
                 ? new Pace(
                         LEAST_QUICK_RATE + QUICK_RATE_PER_WRITE * ingest.writesPerSecond(),
                         upkeep.ratePerTask(),
-                        Math.max(build.ratePerTask(), gaps == Gaps.CLEAN ? buildInCleanGaps.ratePerTask() : 0),
+                        Math.max(build.ratePerTask(), inCleanGaps() ? buildInCleanGaps.ratePerTask() : 0),
                         apart.ratePerTask())
                 : Pace.UNLIMITED;
     }
@@ -134,7 +137,7 @@ public final class Governor {
         long startNanos = nowNanos - nanos;
         List<LaneRate> lanes = List.of(upkeep, build);
         List<PatientRate> patient = List.of(apart, buildInCleanGaps);
-        if (gaps == Gaps.CLEAN && build.busySince(startNanos)) {
+        if (inCleanGaps() && build.busySince(startNanos)) {
             buildInCleanGaps.used(nowNanos);
         }
         boolean undisturbed = patient.stream().allMatch(rate -> rate.resting(startNanos))
@@ -143,13 +146,18 @@ public final class Governor {
         if (usual.known() && wasPaced) {
             double weight = WRITES_PER_SECOND_OF_FULL_WEIGHT / ingest.writesPerSecond();
             UsualLatency.Verdict verdict = usual.judge(nanos);
-            build.setWary(gaps == Gaps.WITH_AFTERMATH && usual.median().compareTo(QUICK_WRITE) < 0);
+            build.setWary(!storeIsFolder && usual.median().compareTo(QUICK_WRITE) < 0);
             lanes.forEach(lane -> lane.adjust(verdict, weight, startNanos, nowNanos));
             patient.forEach(rate -> rate.adjust(verdict, startNanos, nowNanos));
         }
         if (usual.addAndTellIfTooKind(nanos, undisturbed, ingest.writesPerSecond(), nowNanos)) {
             lanes.forEach(LaneRate::startOver);
         }
+    }
+
+    /** A folder is as quick as ever once tasks have stopped. An object store may go on collecting their garbage. */
+    private boolean inCleanGaps() {
+        return inGaps && storeIsFolder;
     }
 
     private LaneRate rateOf(Lane lane) {

@@ -69,7 +69,7 @@ final class LaneRate {
         tasks = count;
     }
 
-    /** For when most writes are shielded, so that they tell of harm only long after the others have felt it. */
+    /** For a store whose harm is rare stalls. A full rush would cause more of them than a p99 allows before they told of it. */
     void setWary(boolean isWary) {
         wary = isWary;
     }

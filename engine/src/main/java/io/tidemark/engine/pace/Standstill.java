@@ -13,11 +13,16 @@ public final class Standstill implements Scheduler {
     /** A server stops its workers for at most half of the time, but the stops of several servers add up. */
     private static final double MOST_SHARE_OF_TIME = 0.75;
 
+    private static final double LEAST_SHARE_TO_EXPECT_MORE = 0.01;
+    private static final long OFFER_GAP_NANOS = Duration.ofMillis(1).toNanos() / 4;
+
     private record Stop(long untilNanos, CompletableFuture<Boolean> lifted) {}
 
     private final Scheduler inner;
     private final Map<String, Stop> stops = new ConcurrentSkipListMap<>();
     private final BusyShare stopped;
+    private final ThreadLocal<long[]> offeredNanos = ThreadLocal.withInitial(() -> new long[] {nanoTime()});
+    private volatile boolean expectsStops;
 
     public Standstill(Scheduler inner) {
         this.inner = inner;
@@ -35,6 +40,7 @@ public final class Standstill implements Scheduler {
                 .max()
                 .orElse(0);
         stopped.busyUntil(now + leftNanos, now);
+        expectsStops = stopped.value(now) > LEAST_SHARE_TO_EXPECT_MORE;
         if (replaced != null) {
             replaced.lifted().complete(true);
         }
@@ -42,6 +48,11 @@ public final class Standstill implements Scheduler {
 
     @Override
     public void giveWay() {
+        // With every core busy, the threads that bring a stop would each wait for the end of a time slice.
+        if (expectsStops && nanoTime() - offeredNanos.get()[0] > OFFER_GAP_NANOS) {
+            inner.offerCore();
+            offeredNanos.get()[0] = nanoTime();
+        }
         while (!stops.isEmpty()) {
             stops.forEach((server, stop) -> {
                 awaitDone(stop.lifted(), Duration.ofNanos(Math.max(0, stop.untilNanos() - nanoTime())));

@@ -4,6 +4,8 @@ import io.tidemark.engine.live.Readers;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.sort.RecordSort;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,12 +54,13 @@ final class DuplicateKeys {
         }
 
         /** The addresses of each hash that several entries have. */
-        List<long[]> sharingAHash() {
+        List<long[]> sharingAHash(Strides strides) {
             long[] sorted = Arrays.copyOf(hashes, count);
-            Arrays.sort(sorted);
+            new RecordSort(strides).sort(sorted, 0, count, 0);
             long[] repeated = IntStream.range(1, count)
                     .filter(i -> sorted[i] == sorted[i - 1] && (i == 1 || sorted[i] != sorted[i - 2]))
                     .mapToLong(i -> sorted[i])
+                    .sorted()
                     .toArray();
             Map<Long, List<Long>> groups = new TreeMap<>();
             for (int i = 0; i < count; i++) {

@@ -3,6 +3,7 @@ package io.tidemark.engine.read;
 import io.tidemark.engine.live.Readers;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.sort.Strides;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ record EntrySurvey(Layout layout, List<Run> runs, List<EntryRange> ranges, int f
                 }
             });
         }
-        return entries.sharingAHash();
+        return entries.sharingAHash(new Strides(readers.scheduler()::giveWay));
     }
 
     @Override

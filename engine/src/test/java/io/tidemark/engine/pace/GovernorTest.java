@@ -20,7 +20,7 @@ class GovernorTest {
     /** What the build would use with no limit. */
     private static final double DEMAND = 20_000;
 
-    private final Governor governor = new Governor(0);
+    private Governor governor = new Governor(true, 0);
     private final Random random = new Random(1);
     private final List<Long> times = new ArrayList<>();
     private long gapMillis = 150;
@@ -230,8 +230,8 @@ class GovernorTest {
     }
 
     @Test
-    void aBuildInCleanGapsHasNoLimitUntilItDoesHarm() {
-        governor.workIn(Gaps.CLEAN);
+    void aBuildInAFoldersGapsHasNoLimitUntilItDoesHarm() {
+        governor.setInGaps(true);
         idle(60, 1);
         assertThat(build(120, used -> 1)).isGreaterThan(0.95 * DEMAND);
         build(30, used -> used > 1000 ? 3 : 1);
@@ -239,8 +239,8 @@ class GovernorTest {
     }
 
     @Test
-    void aBuildInGapsWithAnAftermathRushesOnlyALittleWay() {
-        governor.workIn(Gaps.WITH_AFTERMATH);
+    void onAQuickObjectStoreABuildRushesOnlyALittleWay() {
+        governor = new Governor(false, 0);
         idle(60, 1);
         assertThat(build(10, used -> 1)).isBetween(300.0, 1000.0);
     }
@@ -248,7 +248,7 @@ class GovernorTest {
     @Test
     void longWritesGiveNoReasonToBeWary() {
         gapMillis = 800;
-        governor.workIn(Gaps.WITH_AFTERMATH);
+        governor = new Governor(false, 0);
         idle(60, 20);
         build(10, used -> 20);
         assertThat(build(60, used -> 20)).isGreaterThan(0.9 * DEMAND);

@@ -62,6 +62,31 @@ class StandstillTest {
     }
 
     @Test
+    void aThreadOffersItsCoreNowAndThenWhileStopsKeepComing() {
+        work(100);
+        assertThat(clock.coreOffers).isZero();
+
+        standstill.set("a", Duration.ofMillis(100));
+        standstill.giveWay();
+        standstill.set("a", Duration.ZERO);
+        work(100);
+        assertThat(clock.coreOffers).isBetween(30, 40);
+
+        clock.sleep(Duration.ofMinutes(1));
+        standstill.set("a", Duration.ZERO);
+        clock.coreOffers = 0;
+        work(100);
+        assertThat(clock.coreOffers).isZero();
+    }
+
+    private void work(int tenthsOfAMillisecond) {
+        for (int i = 0; i < tenthsOfAMillisecond; i++) {
+            clock.sleep(Duration.ofNanos(100_000));
+            standstill.giveWay();
+        }
+    }
+
+    @Test
     void storeRequestsAndTheItemsOfAMapGiveWay() {
         standstill.set("a", Duration.ofMillis(100));
         new LaneStore(new MemoryStore(), standstill).stat("x");

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** Time passes only by sleeping. */
 final class SteppingClock implements Scheduler {
     Runnable afterSleep = () -> {};
+    int coreOffers;
     private long nanos;
 
     double seconds() {
@@ -34,6 +35,11 @@ final class SteppingClock implements Scheduler {
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
         return CompletableFuture.completedFuture(work.get());
+    }
+
+    @Override
+    public void offerCore() {
+        coreOffers++;
     }
 
     @Override

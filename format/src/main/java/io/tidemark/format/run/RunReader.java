@@ -245,6 +245,7 @@ public final class RunReader {
         void through(Stretch stretch, ShardReader.Chunk chunk) {
             ShardReader shard = stretch.shard();
             for (int index = stretch.from(); index < stretch.to(); index++) {
+                scheduler.giveWay();
                 Cut ceiling = shard.directory().floor(index + 1);
                 int first = firstEndingAfter(spans, shard.directory().floor(index));
                 int end = Search.first(
