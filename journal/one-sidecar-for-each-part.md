@@ -37,7 +37,7 @@ it. The rest was threads waiting to be woken. [Operations](../docs/performance/o
 With 7 writes a second on two cores, the hand-overs cost more again: two indexes added 18%, and 3.5 to 6 ms of a 24 ms write in the ingest
 benchmark, which alone broke the promise on the p99. Each batch of rows was still a task of its own, and each section was finished on a further thread.
 Now one thread takes the rows through a queue, finishes the sections in turn and puts the sidecar (6d26051). The record keys and their index
-share one encoding. In the same throw-away loop two indexes then added 7 to 11%.
+share one encoding. In the same throw-away loop two indexes then added 7 to 11%. [Later](what-entries-cost-a-write.md) writers of small parts stopped sorting.
 
 The writer also needs the table's current indexes for each part. A cached list would make stragglers of writers that began
 after the plan, and its instant could be one that cleanup has already voided. So it asks every time, and encodes rows while
