@@ -23,6 +23,8 @@ import java.util.function.Predicate;
 
 /** Merges one index's runs, and rewrites those that hold entries of expired files. */
 final class RunUpkeep {
+    /** A task keeps its enclosures in this server's memory for as long as it waits. */
+    private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
 
     private final Term term;
     private final IndexSpec index;
@@ -37,6 +39,10 @@ final class RunUpkeep {
 
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
     void startMerges() {
+        if (term.board().slots() == 0) {
+            // Each would hold a thread and a pin until a worker came.
+            return;
+        }
         for (List<StoredRun> group : new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()))) {
             if (claim(group)) {
                 term.scheduler()
@@ -127,15 +133,17 @@ final class RunUpkeep {
             return Run.merged(inputs, List.of());
         }
         long rows = inputs.stream().mapToLong(Run::rows).sum();
-        TaskGroup tasks = rows <= 4 * term.settings().smallRunRows()
-                ? new TaskGroup(Lane.QUICK)
-                : new TaskGroup(Lane.UPKEEP, rows <= 4 * term.settings().taskRows());
+        Lane lane = rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
+        TaskGroup tasks = new TaskGroup(
+                lane, lane == Lane.UPKEEP && rows <= 4 * term.settings().taskRows());
+        boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
         List<Cut> cuts = MergePlan.cuts(
                 index.layout(),
                 inputs,
                 Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
-                .map(range -> IndexTasks.merge(job, tasks, index, range, List.of(), entries.take(range)))
+                .map(range -> IndexTasks.merge(
+                        job, tasks, index, range, List.of(), enclose ? entries.take(range) : List.of()))
                 .toList());
         return Run.merged(inputs, shards.stream().flatMap(List::stream).toList());
     }

@@ -18,6 +18,8 @@ import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.read.Answer;
 import io.tidemark.engine.read.Condition;
 import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.TakeSurvey;
 import io.tidemark.engine.worker.Worker;
 import io.tidemark.format.part.PartKind;
@@ -30,6 +32,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -67,6 +70,7 @@ class UpkeepTest {
     private final Map<Long, Long> model = new HashMap<>();
     private final AtomicInteger surveys = new AtomicInteger();
     private final Random random = new Random(1);
+    private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
 
@@ -93,15 +97,7 @@ class UpkeepTest {
 
     @Test
     void theFirstMergeOfCommitsRunsReadsNoneOfThemAgain() {
-        settings = settings.with(Map.of("task_rows", "10000"));
-        Server server = startWithCommits(1, Retention.DEFAULT);
-        List<String> columns = List.of("id", "version");
-        columns.forEach(column ->
-                server.execute("t", new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0))));
-        startWorkers(1);
-        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
-        await().atMost(PATIENCE).until(() -> server.table("t").index("version").ready());
-        reads.clear();
+        Server server = startWithTwoIndexes();
 
         for (int i = 0; i < 7; i++) {
             write(server);
@@ -118,6 +114,40 @@ class UpkeepTest {
                 assertThat(answer.stats().filesScanned()).isZero();
             }
         });
+    }
+
+    @Test
+    void mergesInALongQueueKeepNoEntriesInTheServersMemory() {
+        Server server = startWithTwoIndexes();
+        reportsMayPass = new CompletableFuture<>();
+        while (server.board().queued(Lane.QUICK) < 16) {
+            write(server);
+            scheduler.sleep(Duration.ofMillis(20));
+        }
+        reads.clear();
+
+        reportsMayPass.complete(true);
+
+        await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
+        assertThat(reads).anyMatch(location -> location.endsWith(".part"));
+    }
+
+    @Test
+    void mergesDoNotPileUpWhileThereIsNoWorker() {
+        Server server = startWithTwoIndexes();
+        workers.forEach(Worker::close);
+        await().atMost(PATIENCE).until(() -> server.board().slots() == 0);
+        for (int i = 0; i < 16; i++) {
+            write(server);
+        }
+        await().during(Duration.ofSeconds(1))
+                .atMost(Duration.ofSeconds(10))
+                .until(() -> server.table("t").pins().isEmpty());
+
+        startWorkers(1);
+
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").index("id").coverage().runs().size() == 1);
     }
 
     @Test
@@ -296,6 +326,19 @@ class UpkeepTest {
         assertThat(reads).doesNotContain(lost);
     }
 
+    private Server startWithTwoIndexes() {
+        settings = settings.with(Map.of("task_rows", "10000"));
+        Server server = startWithCommits(1, Retention.DEFAULT);
+        List<String> columns = List.of("id", "version");
+        columns.forEach(column ->
+                server.execute("t", new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0))));
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("version").ready());
+        reads.clear();
+        return server;
+    }
+
     private Server startWithCommits(int commits, Retention retention) {
         Server server = startServer("first");
         List<ColumnDefinition> columns =
@@ -342,6 +385,9 @@ class UpkeepTest {
 
     private NodeContext context() {
         Transport direct = (url, message, timeout) -> {
+            if (Smile.read(message, Message.class) instanceof Message.Report) {
+                scheduler.await(reportsMayPass);
+            }
             byte[] reply = Optional.ofNullable(reachable.get(url))
                     .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
                     .handle(message);
