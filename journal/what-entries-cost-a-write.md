@@ -16,7 +16,7 @@ deletes, the HTTP calls, the compiler and the collector. The indexes added 2 to 
 
 | Option | Result |
 | --- | --- |
-| The data file trails the sidecar by 2 MB of rows (5aca26d) | Alone it showed no gain: the indexes still added 1.9 to 2.3 ms at the median. With the next option, writes with indexes were 0.3 to 0.7 ms faster in four runs of four, and those with none no slower. Kept. |
+| The data file trails the sidecar by 2 MB of rows (5aca26d) | Alone it showed no gain: the indexes still added 1.9 to 2.3 ms at the median. With the next option, writes with indexes were 0.2 to 0.5 ms faster at the median in four runs of four, and those with none about as fast or faster. Kept. |
 | **Readers sort a small part's entries (b18358d)** | Taken. The indexes' CPU in the writer fell from 2.7 ms to 1.1, and their bytes from 110 KB to about 75. |
 | Put the sidecar before the file's size is known | 0.3 ms less at the median, and nothing in the tail. The file would have to vouch for the sidecar in some new way, since [the token can't be trusted](one-sidecar-for-each-part.md). Timed with that check switched off, and never committed. |
 | Encode text keys straight into their buffer, or touch a batch first | At most 0.12 ms of 0.41. That loop waits for rows in the other core's cache. Not built. |
@@ -33,7 +33,7 @@ One run of 17 minutes for each store, at 9e5eff2, with about 1,550 writes in eac
 | MinIO, the writer sorts and the file does not trail | 36.1 / 38.4 | 50.7 / 53.6 | 61.8 / 64.8 | 68.0 / 74.8 |
 | MinIO, both changes | 36.0 / 37.0 | 51.1 / 52.3 | 61.0 / 62.5 | 70.0 / 70.4 |
 
-That folder run shows no gain in what the indexes add: its machine's noise set the tail. In shorter runs on a folder the rise of the p97 was 17% at a445166, and 1 to 12% with both changes.
+That folder run shows no gain in what the indexes add: its machine's noise set the tail. In shorter runs on a folder the rise of the p97 was 8% and 17% at a445166, and 1 to 7% with both changes.
 With wide rows, 300 to a commit, the medians were within 1% before and after, on MinIO and afterwards on a folder.
 
 **The price** is about 0.6 ms for each run that a server or worker reads for the first time, and more while that code is cold. Key lookups seldom read such a run, since the tail stands in
@@ -46,6 +46,8 @@ with sorted entries. Three more runs, on an overloaded machine, are left out.
   A job now waits 10 ms after such a pin (86d8ba0), and in the next run both were 0.85.
 - **Merges read each commit's entries again,** in one request for each index. A MinIO of 2 cores collects garbage after every 190 MB that it allocates, for 30 to 100 ms, which hits about one write in a hundred. Two
   indexes raised its allocation from 3.4 MB a commit to 4.6. The sequencer has just read those bytes, so it now encloses them in the task (54f60d4), and the figure is 3.9.
+  No gain in latency could be shown: with that commit and 2,100 writes a side, the p50 was 40.0 / 41.3 ms, the p90 54.0 / 57.8 and the p99 77.0 / 78.4.
+  Its first version let waiting merges hold those bytes without limit, which 249fc8f mends.
 
 ## Cold code
 
