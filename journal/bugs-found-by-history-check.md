@@ -19,7 +19,7 @@ It has found no lost or doubled commit, and no row that was wrong for the instan
 | A drop that worked was answered `not_found` | One `DELETE` of a table, sent once through a follower 0.3 s before the sequencer froze, dropped it and got 404. The follower's repeat of the forwarded command found no table. It was seen once in about 700 faults, and 120 aimed requests did not repeat it. | `0687f2e` answers such a repeat with success. No run is known to have hit that window since. The judge now also checks the first reply to an index's creation and drop. |
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
 | A stalled put shortened the retention and a part's life | At `1f1bc79`, once in 59 faults, a part got `expired` 10.7 s after its upload began, with `request_seconds` at 12. The store had been silent for 3 s. The batch that replaced the part's instant was dated before its put hung, and the 12 s ran from that date. Holding one put for 5 s repeated it at the first try, and showed that instants expired early too. The judge had missed that, as it counted from when the next commit was sent. | `057445f` counts from when the next instant became durable, and the held put no longer shows either. The judge now counts from the last read that found the instant to be the latest. |
-| A stopping worker logs a bug | At `2a92afc`, once: `Unexpected failure`, `Connection pool shut down`, from a put 0.2 s after the worker began to stop. No client saw it. | Open, and only in the log. |
+| A stopping worker logs a bug | At `2a92afc`, once: `Unexpected failure`, `Connection pool shut down`, from a put 0.2 s after the worker began to stop. No client saw it. | A task that fails after its worker has stopped counts as `unavailable`. |
 | A locked step can take over a second | `lock_ms` reached 4.6 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |
 
 ## A false alarm

@@ -99,11 +99,19 @@ pieces and no keys stored at all. So the only way is for some rows not to be rea
 
 | Option | Reads over the column | |
 | --- | --- | --- |
-| Rice codes for the ordinals | About 1.55 at best, computed | Not built: it misses anyway, and is a new format version |
+| Rice codes for the ordinals | 1.62 in place of 1.66, where no piece is kept | Built (`ec44ad8`) and taken out: see below |
+| Spill pieces that outgrow memory to the worker's disk | 1.0 from the store at any size | Not built: the same bytes are read, and its writes may share a disk with commits |
 | Leave the pieces as runs | 1.0 | Not built: upkeep would merge them just after the clock stopped |
 | **One task for a table of up to a million rows** | 1.0 | Its piece is the run. A larger table would wait for that one core. |
 | **A worker keeps its last pieces** | 1.0 on one worker, until they outgrow its memory. 1.50 on two workers and 1.72 to 1.81 on four. | It keeps the buffers that it sent, so nothing is copied |
 | **And serves them to the others** | About 1.0 from the store on any number | The same bytes travel between workers |
+
+Rice codes took pieces of 6.2 million postcodes from 3.23 to 3.01 bytes a row, and those of 260,000 from 4.15 to 4.08. On one core, by turns in one process, sorting and merging took
+88 to 96 ns a row with them and 83 to 94 without: 3% more in one process and 6% in another. By arithmetic they would bring four workers from 1.52 to 1.49, and leave many workers at 1.6.
+That is a slower build for a ratio that still misses on a cluster.
+
+A worker of eight slots kept only 768 MiB, two thirds of its cache's size. With the whole 1 GiB, a billion postcodes went from 1.56 to 1.50, and 300 million from 1.16 to 1.00. The price is a quarter
+of a GiB for tables of every size that fills it. Nobody tells a worker that a build has ended, and a message for that could be lost, so it drops its pieces after a minute or two with no use.
 
 So the goal is met for the store, whose requests and bandwidth the writers share. With the bytes between workers it is missed, and by the arithmetic above
 any shuffle of this column among many machines must miss it, or meet it only with a perfect coder.
@@ -130,6 +138,9 @@ in all on a folder and at most 64, and uses its blocks again (`41eb6ee`). After 
 164 MB of live objects between the two sizes. 151 MB are arrays of numbers: sorters of the largest size, which a small table does not give to every slot, and one decoded block for each
 piece in each merge. Most of the rest is cached footers. All three have bounds that do not depend on the table.
 
+The growth is now 2%, from 4.78 to 4.87 GiB, where it was from 4.2 to 4.7. So the smaller table rose to meet the larger: the pieces of its two indexes now both stay in memory. [Even windows](#merging-many-pieces) came first, and
+with those alone the same files six times over took 4.69 GiB against 4.52.
+
 With 100 slots the first rule made 390 pieces and 400 ranges of a 1.5-billion-row segment: 156,000 reads of 60 KB. At about 0.5 ms of the SDK's
 time each, the requests would cost more than the merging. That is arithmetic and not a measurement, but `BackfillSizes` now aims for at least
 32,768 entries a read, unless that would leave slots idle.
@@ -146,5 +157,25 @@ merged 250 million keys from 21 pieces and from 159, three times each on single 
 | 159 | Reads 2.5 to 4 times as large | 10.3, 10.4, 12.1 |
 | 159 | Windows four times as large | 10.5, 10.7, 13.1 |
 
-I had blamed the 186,000 small reads of that billion, but larger ones changed nothing, and a profile showed no new hot spot. What is left, and untested, is that 159 decoded blocks take
-4 MB and outgrow the core's cache. Decoding 64 entries of a block at a time would show it. The cost is about a tenth of a build, and a segment's size bounds it.
+I had blamed the 186,000 small reads of that billion, but larger ones changed nothing. The next guess was that 159 decoded blocks outgrow the core's cache. It was half right, and smaller
+blocks were not the cure. Separate runs differed by more than the effects, so the versions ran in one process, task by task in turn, on one core of a busy machine. Even so, two copies of
+one version differ by up to 10%. Figures are nanoseconds a row for merging, and compare only within a line.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Hashes, 150 pieces: each piece's first block has a random length | 62 | 57 | Yes |
+| And blocks of a quarter the size | 57 | 58 | No |
+| Walk to a window's end, and deal into one partition with a plain loop | 47 | 40 | Yes |
+| And pack bits a whole word at a time | 40 | 39 | No: within the noise |
+| And windows twice as large | 39 | 44 | No |
+| All that was kept (`d7af514`, `10ffb90`) | 52 | 38 | 16 pieces took 34 to 36, in another process |
+| Postcodes, 160 pieces: all that was kept, with windows twice as large | 51 | 46 | |
+
+- **Windows were not even.** They end at every tenth block floor, and pieces of like data and size have their floors at nearly the same keys. So some windows must have been almost empty,
+  and others have held a block of every input.
+- **Searches waited on memory.** Each window made a binary search in every input's block, and three in a sorted one, after the block had left the cache. A walk from the last position
+  reads only lines that the copy needs next, and their misses overlap.
+
+End to end the gain for the key did not show. On an idle machine, by turns, a billion keys took 125 to 133 s on one core before (`a445166`) and 118 to 128 s after. The growth from 100 million was 9.4 to 10.7
+before and 10.1 to 10.8 after. So the 11.9 probably came from a machine whose other cores were busy and shared the cache, where I measured the table above. I did not repeat the billion there.
+Postcodes went from 118 to 126 s to 99 to 104, mostly by [a quicker sort](sorting-keys.md#spelling-keys-from-their-codes).

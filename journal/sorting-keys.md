@@ -51,7 +51,7 @@ memory stays bounded under any skew. I did not build the tree; the measurement t
 writing, at 62 ns for postcodes, against 27 to 37 here.
 
 I expected the number of inputs not to matter. It does, somewhat: hashes take 40 ns from 12 inputs and 68 from 256, whose decoded
-blocks no longer share the cache. It was 85 until windows stopped regrowing their partitions.
+blocks no longer share the cache. It was 85 until windows stopped regrowing their partitions. [Most of the rest has gone since](shape-of-the-backfill.md#merging-many-pieces).
 
 ## The compiler's warm-up
 
@@ -93,7 +93,19 @@ is in the cache. It had just copied that key, and I took the cost for reads that
 On one thread, old and new side by side on a busy machine, sorting prefixed ids still takes about 210 ns a row, and merging them fell from 139 to 117. End to end the gain is
 lost in the noise, and this is still the slowest shape.
 
+## Spelling keys from their codes
+
+After the sort, fetching each distinct postcode missed the cache twice, for its offset and its bytes: 24 of the sort task's 140 ns a row. The pass that notes the byte values took 12 more.
+
+- When every key fits the code's window, the sorted record already says which key it is. The encoder now gets keys that are worked out from the code's digits.
+- The code is learned from every 31st key. A key with a byte that the sample missed gives a code out of range, teaches the code that byte, and has the coding pass repeated. So the worst case costs what every case did.
+- Keys that are still fetched have their padding touched too. The copy reads 16 bytes, which often crossed into a line that nothing had asked for.
+
+By turns in one process, sorting 100 million postcodes went from 125 to 103 ns a row (`b57265e`). Timestamps in table order first got slower, from 98 to 140, for three reasons. Nine divisions a key
+cost 40 ns, so they became multiplications. A sample of every 32nd key seems to have kept step with the counter and missed values, so the step is a prime. And keys that are nearly in order are fetched for almost
+nothing, so spelling is used only when neighbours in the order lie far apart. They now take what they did: 120 ns against 125.
+
 ## What is left
 
 The profile is flat. For ids, zstd takes about a quarter; hashing, dealing, sorting, packing and the kernel's copies take 5 to 8%
-each. For postcodes the two coding passes take 12%, zstd 10%, and fetching each distinct key's bytes after the sort 6%.
+each. Of sorting postcodes zstd takes a fifth, the radix sort another, and coding a seventh.
