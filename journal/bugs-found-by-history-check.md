@@ -22,12 +22,15 @@ It has found no lost or doubled commit, and no row that was wrong for the instan
 | A stopping worker logs a bug | At `2a92afc`, once: `Unexpected failure`, `Connection pool shut down`, from a put 0.2 s after the worker began to stop. No client saw it. | A task that fails after its worker has stopped counts as `unavailable`. |
 | A locked step can take over a second | `lock_ms` reached 4.6 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |
 
-## A false alarm
+## False alarms
 
 The judge once blamed two `invalid` replies to lookups. Each had waited 12 to 16 s on a frozen server, while its index was
 dropped and the name given to a new index, which the condition or the page token did not fit. The refusals were right. The
 judge already left such overtaken calls out of its other rules, and `05369d0` made it do so here, with a test that `invalid`
 is still a violation otherwise.
+
+The first two runs with `--lull` failed on three lookups that got no reply. The clients had reused connections that were idle for 130 s, and
+servers close those after 120. The clients now hang up before the lull (`d4683a7`), and the judge is unchanged.
 
 ## Failover at peak load
 
@@ -54,6 +57,8 @@ could hide a wrong answer. `6cf83c1` lists wrong answers apart, and since `2f87d
   untested fails too.
 - With the nodes run under `eatmydata`, which makes fsync do nothing, `--separate --store folder --fault power-cut-all` failed:
   tables were gone after the cut. Give such a wrapper as `--program`.
+- With JaCoCo on the nodes, one run of 150 s and a lull reached 751 of the 786 lines that servers and workers had gained between `a445166` and `e42fc0e`.
+  Most of the rest handle damage, or parts of over 2 MiB or 32,768 rows.
 - Every power cut first writes a file with no fsync, and the check stops if that survives.
 
 ## Choices
@@ -68,4 +73,5 @@ could hide a wrong answer. `6cf83c1` lists wrong answers apart, and since `2f87d
 | Judging `at_time` | Against the checker's clock; or against the times on the servers' own timeline | The timeline, which is itself checked against real time. That is exact, and stays so when clocks are wrong. |
 | Harming the sequencer on another machine | A command that the checker runs, such as ssh; or a wrapper that harms its own server on a wall-clock schedule | The wrapper. It needs no access between machines, and a fault's start is known without a round trip. |
 | Whether workers really read from each other | Larger tables; or small tasks, and a look at the workers' totals | Small tasks. Large tables would make every scan, and so the record, large. In 200 s with only workers harmed, each of four read 129 to 201 KB from its peers, and 26 of 51 finished builds had had a worker killed, frozen or cut off after their first piece. |
+| Recording the Java client | A second recorder in Java; or the client behind the HTTP API's routes | The routes. The same writer and the same judge then serve both, with all their repeats and races. |
 | How many faults at once | Two or three | Two. With three, on a busy machine, 73% of all calls got no reply or 503, and a cluster that is down gives no answers to judge. |

@@ -1,15 +1,15 @@
 # Lookups that go on through a failover
 
 `bin/check-history failover` kills or freezes the sequencer every 20 s at tenfold ingest, beside a build that is repeated without end. Commits
-resumed within 3 s in every run below. The hard half was lookups, which may pause for 1 s on the other servers. Their pauses seldom fell on a
+resumed within 3 s in every run of the first table. The hard half was lookups, which may pause for 1 s on the other servers. Their pauses seldom fell on a
 takeover. They came from what a takeover every 20 s does to upkeep, and from what every lookup waits for.
 
 ## The runs
 
 Each is one run with `--seed 12`, on virtual machines that talk through tunnels: four servers and the benchmark with 8 cores, four workers
 with 4, and MinIOs with 2, one of them for the log. The machines shared their hosts, and the benchmark's own CPU for the same load
-varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak-load) have the run on the final code,
-`2a92afc`, with the stores of the fifth run. It passed, narrowly, and its tail reached 130 million keys.
+varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak-load) have the latest run, which
+[failed](#one-slow-store).
 
 | Commit | MinIOs beside the log's | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Key lookups: p50, p99 | Verdict |
 | --- | --- | ---: | ---: | ---: | ---: | --- | --- |
@@ -20,6 +20,7 @@ varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak
 | `0b700b7`'s changes, on `f919224` | 4 for data, 6 for uploads | 23 | 2.00 s | 0.99 s | 87 million | 26, 670 ms | Passed |
 | `1e7b4aa`'s changes, on `0b700b7` | 6 | 24 | 2.14 s | 0.86 s | 151 million | 39, 976 ms | Passed |
 | `1e7b4aa`, three servers | 4 for data, 6 for uploads | 24 | 2.40 s | 2.18 s | 110 million | 71, 4,681 ms | Failed four times |
+| `2a92afc` | 4 for data, 6 for uploads | 24 | 2.05 s | 0.95 s | 130 million | 73, 2,800 ms | Passed |
 
 No judged answer was wrong. The fifth run changed both the code and the stores, so its gain cannot be divided between them. Its 0.99 s is a
 restarted server's first answer, just before the next fault; the next worst was 0.74 s. The sixth has the stores of the second, and passes where that failed. But
@@ -76,6 +77,41 @@ In the fifth run a restarted server's 3 s for warming up ended while it was stil
 over 90% of its CPU, and paused twice for 1.2 s. The check did not count that, as the server had not been serving before the fault. A server now
 takes up to 15 s while others sequence its tables, and rehearses lookups (`1e7b4aa`). In the sixth run the longest such pause was 0.77 s,
 and a killed server was back after 18 to 27 s, where it had been 16 to 22 s.
+
+## One slow store
+
+After workers learned to stand still and small parts' entries became unsorted, the check failed with the same sizes and seed. To tell the code from
+the machines, the earlier code then ran on the same twenty. The last run had twenty new ones, taken as they came.
+
+| Commit | Machines | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Failed lookups | Answers |
+| --- | --- | ---: | ---: | --- | ---: | ---: | --- |
+| `e42fc0e` | First set | 24 | 2.20 s | Eight times no other server was answering | 248 million | over 600 | Stopped before they were judged |
+| `a445166`, whose product is that of `2a92afc` | First set, memory not touched again | 14, then stopped | 2.48 s | Four times no other server was answering | 125 million | 421 | Not judged |
+| `249fc8f` | Second set | 23 | 2.15 s | 10.9 s | 279 million | 49 | None wrong |
+
+The commits in that table are the check's probes. In the first run the benchmark's own writers fell to under 20 commits a second in the last two faults,
+and paused for 13.8 and 6.8 s. In the second they fell to 22 a second.
+
+**Seen:** in the samples of the second and third runs one of the six upload MinIOs was over 90% busy, with 15 to 20% of its time taken by its host, while the
+least busy was at 20 to 40%. In the first run that machine had used the most CPU too. There no round of settling ended for 440 s, while the workers used a quarter of their CPU and 159 tasks were queued.
+Restarted servers needed a minute to load the tail, so the kills, 40 s apart, overtook them.
+
+**Likely cause:** a pack, a tail load and a compaction each read parts from every upload store, so all go at the pace of the slowest. Earlier fixes
+spared only the lookups of a warm server. No run slowed a store on purpose, and these three cannot show a small difference between the commits.
+
+It is not fixed. Writers could pass over a slow upload store, but today a key's hash picks its store, so that needs another layout.
+
+The rehearsal at a server's start runs only while no table has an index, so it is in none of these restarts. On one machine,
+`bin/check-history --workers 3 --fault kill --at-once 1 --seconds 90 --rate 0.6 --seed 56`, as it was at `a445166`, ran both versions on each of two machines of 8 cores:
+
+| Machine | Commit | Commits paused, median | From a kill until healthy again, median | Builds made ready |
+| --- | --- | ---: | ---: | ---: |
+| First | `a445166` | 1.30 s | 11.8 s | 34 |
+| First | `249fc8f` | 1.36 s | 13.1 s | 24 |
+| Second | `a445166` | 1.44 s | 19.3 s | 42 |
+| Second | `249fc8f` | 1.33 s | 17.9 s | 25 |
+
+Takeovers and restarts are as before. Fewer of these tiny builds finished, perhaps because workers now stand still for writes. That was not traced.
 
 ## Left as it is
 
