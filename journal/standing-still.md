@@ -28,16 +28,19 @@ standard rate became the hard case. It needs no signal of harm. And the sequence
 | No bursts in the usual time (f51e9a8), and that wait | +6, +14%; 30 to 128 s | -3, +10, +14% | +37, +45, +52% |
 | No pace in a folder's gaps, and a wary one on MinIO (e42fc0e) | +18, +19%; 22 to 45 s | +1, +7% | -21 to +4%, four runs |
 | [Cheaper entries](what-entries-cost-a-write.md) (b18358d) | +7 to +19%, five runs, and +32% | -2 to +14%, three runs | -1 to +10%, three runs |
-| Tasks offer their core (7304051) | -5 to +21%, seven runs, with a median of +7% | | |
+| Tasks offer their core (7304051) | -5, +5, +7 and +21% | | |
+
+These early runs looked better than the whole ones did. Of 25 final runs at the standard rate, 9 still broke the promise, and 6 of those were on MinIO. Stopping a run
+early, or picking the step that a few noisy runs favour, both flatter.
 
 ## What the wide table on MinIO showed
 
 Standing still made that case worse, for four reasons that the trace gave up one by one.
 
-- **The benchmark's lookups after each build taught the controller that 200 ms was usual.** They made 8 slow writes in 55, so no stall ever cut the pace.
-  Runs of writes over twice the median are now left out. In every kind of run the p99 lay 1.4 to 1.8 spreads beyond the p90, so its estimate may now be at most 2, where it was 4.
+- **The benchmark's lookups after each build taught the controller that 200 ms was usual.** They made about 8 slow writes in 55, so no stall ever cut the pace.
+  Runs of writes over twice the median are now left out. With no store delay the p99 lay 1.4 to 1.8 spreads beyond the p90, so its estimate may now be at most 2, where it was 4.
 - **Waiting for a build was itself a load.** The client and the benchmark both asked for the status every 10 ms at first, and each answer confirms the log's end at the store.
-  For a build of 2 s that was about as many requests as the build made. The server now holds a status request, which costs the store nothing.
+  For a build of 2 s that was, by our estimate, about as many requests as the build made. The server now holds a status request, which costs the store nothing.
 - **Shielding most writes hid the harm to the rest.** Writers that only register files give no notice. They are 5% of the writes and were half of the slowest, since the pace, seeing
   no harm, had risen to 10,000. Their calls now count with a usual time for writing, and on such a store the quick growth ends at five times the floor. That also removed a
   rush that had made half of the slowest writes at the tenfold rate (+23%, then +5%).
@@ -68,5 +71,7 @@ The first few minutes gave 104.2 for the second row. We had guessed at caches th
 That was 3.2 to 4.1 ms at the median and 10 to 13 at the p90. The thread that polls has the priority of the tasks, and waited for the end of a time slice. Tasks now yield their core four times
 a millisecond while stops keep coming, which gave 2.6 to 4.2 ms and 6 to 12. Stack samples 5 ms into a stop found one running thread in five stops, mostly
 in settling. Counting duplicates sorted for 60 ms with no pause, and now has them.
+
+Yielding also has a bias of its own. When a host is slow for a while, the build slows down, so its window takes in the whole of that stretch. We have not tried a folder's gaps with no controller at all.
 
 Without the writer's own time in its token, the wide table on MinIO at the tenfold rate gave +14% and a build of 31 s, against +10% and 51 s with it. At the standard rate we saw no difference. It stayed.

@@ -78,7 +78,7 @@ those. The server and the worker share 4 cores, and the writers have 2 of the sa
 | The last half minute as the measure (5627c57) | 0%, +13%, +29% | 15 to 155 s | +18%; +20% |
 | The writer's own time counts (a7ae3b0) | +20%, +24%, and +39% on a disturbed machine | 20 to 135 s | +10%; +13% |
 | Staggered tasks (ffcd099) | +3%, +18%, +19%, +23% | 23 to 151 s | |
-| An allowance of 5% for the median (c6741e8) | [The final runs](../docs/performance/ingest.md) | | |
+| An allowance of 5% for the median (c6741e8) | +21%, +24% | 36 to 182 s | +25% on 2; wide rows +78% |
 
 The model chose the floor. With a build that could use 1,500 a second, 6.7 writes a second and 30 seeds, the other steps only traded one harm for another, or for speed:
 
@@ -110,7 +110,7 @@ the worker's heartbeats.
 shows no clear gain on a folder. We kept it because the slow builds of one run that we examined had the lower latencies, and the promise comes first. Writers on other machines, and stores apart, don't pay this price.
 
 In two runs, about half of the slowest writes were in the first build, when every process was still compiling. In one, most others came about five minutes apart, as upkeep's rounds do, and each time in a
-build. Neither follows the build's pace, so those two are the next things to try.
+build. Neither follows the build's pace, which led to [standing still](standing-still.md).
 
 ## Noise that was not ours
 
