@@ -211,11 +211,7 @@ class UpkeepTest {
         Server server = startWithCommits(20, Retention.DEFAULT);
         long firstCommit = server.table("t").tail().commits().firstKey();
         String lost = keysOf(server, firstCommit).location();
-        store.delete(List.of(lost));
-        startWorkers(1);
-        await().atMost(PATIENCE)
-                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
-        reads.clear();
+        letUpkeepFailOn(server, lost);
 
         for (int i = 0; i < 16; i++) {
             write(server);
@@ -311,11 +307,7 @@ class UpkeepTest {
         Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
         String lost =
                 server.table("t").retainedFiles().toList().getLast().source().location();
-        store.delete(List.of(lost));
-        startWorkers(1);
-        await().atMost(PATIENCE)
-                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
-        reads.clear();
+        letUpkeepFailOn(server, lost);
 
         // The horizon moves on the same tick as rounds begin.
         for (int i = 0; i < 3; i++) {
@@ -407,5 +399,14 @@ class UpkeepTest {
         };
         return new NodeContext(
                 scheduler, watched, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), settings);
+    }
+
+    /** Deletes the object, starts a worker, and returns with no reads recorded once a job has missed it and ended. */
+    private void letUpkeepFailOn(Server server, String lost) {
+        store.delete(List.of(lost));
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
+        reads.clear();
     }
 }
