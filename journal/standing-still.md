@@ -46,6 +46,9 @@ Standing still made that case worse, for four reasons that the trace gave up one
   rush that had made half of the slowest writes at the tenfold rate (+23%, then +5%).
 - **An import of 12 files counted as one write of 6 GB.** It raised the floor for a few seconds, and the rate stayed there. A rate that only the floor has raised now falls with it.
 
+Two smaller changes came with f51e9a8 and were not measured alone. A deep cut starts from the rate in use, since cutting an unused rate changes nothing. And the pause between rushes
+doubles, since each rush costs three or four stalls. Cutting the median's allowance from 5% to 3% lost in the model: a build kept a load of 517 where the store could bear 3,000.
+
 The price of wariness is that a quick store which could take more doesn't get it soon. In `GovernorTest`'s model a harmless build had 6% of its full speed after five minutes.
 We found no way out: telling half a percent of stalls from the usual one percent takes about 800 writes for each rate that is tried. An estimate of the harm for each unit of
 load, from all writes so far, has the same limit on paper, so we did not build it.
@@ -73,5 +76,7 @@ a millisecond while stops keep coming, which gave 2.6 to 4.2 ms and 6 to 12. Sta
 in settling. Counting duplicates sorted for 60 ms with no pause, and now has them.
 
 Yielding also has a bias of its own. When a host is slow for a while, the build slows down, so its window takes in the whole of that stretch. We have not tried a folder's gaps with no controller at all.
+
+In one traced run on MinIO at the tenfold rate, the lookups just after the build held up writes for 3.4 s, probably while they loaded the tail. Lookups don't give way.
 
 Without the writer's own time in its token, the wide table on MinIO at the tenfold rate gave +14% and a build of 31 s, against +10% and 51 s with it. At the standard rate we saw no difference. It stayed.
