@@ -1,9 +1,12 @@
 package io.tidemark.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -26,6 +29,10 @@ class ArchitectureTest {
             "java\\.lang\\.System\\.(currentTimeMillis|nanoTime)\\(.*|java\\.lang\\.Thread\\.(sleep|start|of).*|java\\.time\\.\\w+\\.now\\(.*"
                     + "|java\\.util\\.(Random|UUID\\.randomUUID|concurrent\\.(ThreadLocalRandom|Executors|Semaphore|CountDownLatch)).*"
                     + "|.*\\.parallel(Stream)?\\(.*|java\\.util\\.concurrent\\.CompletableFuture\\.(join|get|supplyAsync|runAsync)\\(.*");
+
+    /** An interface names its implementations for the wire format, wherever they live. */
+    private static final DescribedPredicate<JavaClass> LISTS_ITS_SUBTYPES =
+            describe("lists its subtypes", type -> type.isAnnotatedWith(JsonSubTypes.class));
 
     @ParameterizedTest
     @CsvSource({
@@ -57,7 +64,11 @@ class ArchitectureTest {
 
     @Test
     void theEngineHasNoCycles() {
-        slices().matching("io.tidemark.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.tidemark.engine.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(LISTS_ITS_SUBTYPES, alwaysTrue())
+                .check(CLASSES);
     }
 
     @Test
@@ -75,7 +86,9 @@ class ArchitectureTest {
     void workersDoNotFollowTheLog() {
         noClasses()
                 .that()
-                .resideInAnyPackage("io.tidemark.engine.worker", "io.tidemark.engine.task")
+                .resideInAPackage("io.tidemark.engine.cluster.worker")
+                .or()
+                .implement("io.tidemark.engine.task.Task")
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(".*\\.(Timeline|TableLog|Sequencer|TableState)")

@@ -3,6 +3,7 @@ package io.tidemark.engine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.store.ObjectStore;

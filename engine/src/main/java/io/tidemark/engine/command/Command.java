@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.engine.commit.Commit;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 

@@ -1,9 +1,8 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.job.IndexJobs;
-import io.tidemark.engine.job.KeptEntries;
-import io.tidemark.engine.job.ReadPins;
-import io.tidemark.engine.job.TableJobs;
+import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.index.IndexJobs;
+import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;

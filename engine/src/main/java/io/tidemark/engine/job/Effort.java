@@ -11,12 +11,12 @@ public enum Effort {
     /** Everything that holds a dead row or entry, and files that Iceberg readers would misread. */
     PURGE;
 
-    Duration patience() {
+    public Duration patience() {
         return this == BACKGROUND ? Term.PATIENCE : Duration.ZERO;
     }
 
     /** Whether dead contents must go from an object that may have held them since the given time. */
-    boolean mustErase(Term term, long sinceMillis) {
+    public boolean mustErase(Term term, long sinceMillis) {
         return this == PURGE
                 || term.scheduler().nowMillis() - sinceMillis
                         >= term.state().header().retention().eraseSeconds() * 1000;

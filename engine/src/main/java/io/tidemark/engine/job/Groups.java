@@ -8,11 +8,11 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 
 /** Cuts lists into consecutive groups, and orders those. */
-final class Groups {
+public final class Groups {
     private Groups() {}
 
     /** Each group is the longest whose weights add up to at most 1, but has at least one item. */
-    static <T> List<List<T>> packed(List<T> items, ToDoubleFunction<T> weight) {
+    public static <T> List<List<T>> packed(List<T> items, ToDoubleFunction<T> weight) {
         List<List<T>> groups = new ArrayList<>();
         for (int start = 0; start < items.size(); start += groups.getLast().size()) {
             groups.add(first(items.subList(start, items.size()), weight));
@@ -20,12 +20,12 @@ final class Groups {
         return groups;
     }
 
-    static List<List<DataFile>> ofRows(List<DataFile> files, long rows, int mostFiles) {
+    public static List<List<DataFile>> ofRows(List<DataFile> files, long rows, int mostFiles) {
         return packed(files, weight(rows, mostFiles));
     }
 
     /** The first group of {@link #ofRows}, or no files if there are none. */
-    static List<DataFile> firstOfRows(List<DataFile> files, long rows, int mostFiles) {
+    public static List<DataFile> firstOfRows(List<DataFile> files, long rows, int mostFiles) {
         return first(files, weight(rows, mostFiles));
     }
 
@@ -46,7 +46,7 @@ final class Groups {
     }
 
     /** The same items, with the marked ones spread evenly from the start on. Each kind keeps its order. */
-    static <T> List<T> spread(List<T> items, Predicate<T> isMarked) {
+    public static <T> List<T> spread(List<T> items, Predicate<T> isMarked) {
         List<T> marked = items.stream().filter(isMarked).toList();
         List<T> all = new ArrayList<>(items.stream().filter(isMarked.negate()).toList());
         for (int i = 0; i < marked.size(); i++) {
@@ -55,7 +55,7 @@ final class Groups {
         return all;
     }
 
-    static <T> List<List<T>> ofSize(List<T> items, int size) {
+    public static <T> List<List<T>> ofSize(List<T> items, int size) {
         return items.stream().gather(Gatherers.windowFixed(size)).toList();
     }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.dispatch.TaskGroup;
-import io.tidemark.engine.rpc.Result;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.change.Change;
@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
  * Tasks and records under one pin. The first failure of any of them ends the job, and so does the loss of the pin or of
  * the term. Closing it withdraws the tasks that are left.
  */
-final class Job implements AutoCloseable {
+public final class Job implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Time for the commit that a pin rode along with to be answered, before the job competes with that reply. */
@@ -43,7 +43,7 @@ final class Job implements AutoCloseable {
     }
 
     /** {@code patience} is how long each of its records may wait to share a batch. */
-    static Job pinned(Term term, Pin.Kind kind, Duration patience) {
+    public static Job pinned(Term term, Pin.Kind kind, Duration patience) {
         Outcome taken = term.scheduler().await(term.sequencer().submit(new PinTaken(kind), patience));
         if (patience.isPositive()) {
             term.scheduler().sleep(REPLY_TIME);
@@ -51,23 +51,23 @@ final class Job implements AutoCloseable {
         return new Job(term, taken.instant(), taken.state(), patience);
     }
 
-    static Job backfilling(Term term, long indexId) {
+    public static Job backfilling(Term term, long indexId) {
         return new Job(term, indexId, term.state(), Term.PATIENCE);
     }
 
-    long pin() {
+    public long pin() {
         return pin;
     }
 
-    TableState snapshot() {
+    public TableState snapshot() {
         return snapshot;
     }
 
-    Output output() {
+    public Output output() {
         return new Output(snapshot.paths().workPrefix(pin));
     }
 
-    <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {
+    public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {
         CompletableFuture<Result> result = term.board().submit(task, group);
         synchronized (tasks) {
             tasks.add(result);
@@ -84,12 +84,12 @@ final class Job implements AutoCloseable {
     }
 
     /** Queues a record behind this job's earlier ones. A refusal fails the job. */
-    CompletableFuture<Outcome> record(Change change) {
+    public CompletableFuture<Outcome> record(Change change) {
         return vital(term.sequencer().submit(change, patience));
     }
 
     /** Makes the future's failure the job's, at once and not only when somebody awaits it. */
-    <T> CompletableFuture<T> vital(CompletableFuture<T> future) {
+    public <T> CompletableFuture<T> vital(CompletableFuture<T> future) {
         return future.whenComplete((value, failure) -> {
             if (failure != null) {
                 failed.completeExceptionally(failure);
@@ -97,7 +97,7 @@ final class Job implements AutoCloseable {
         });
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         CompletableFuture<?> either = CompletableFuture.anyOf(future, failed);
         while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {
             check();
@@ -107,13 +107,13 @@ final class Job implements AutoCloseable {
         return succeeded || !failed.isDone() ? term.scheduler().await(future) : throwFailure();
     }
 
-    <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
+    public <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
         return futures.stream().map(this::vital).toList().stream()
                 .map(this::await)
                 .toList();
     }
 
-    void check() {
+    public void check() {
         if (failed.isDone()) {
             throwFailure();
         }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Work that runs one round at a time, by itself or on request. */
-final class Rounds {
+public final class Rounds {
     /** On a large table a round is long, and the pause after it keeps it to a share of the time. */
     private static final int PAUSE_PER_ROUND_TIME = 4;
 
@@ -17,24 +17,24 @@ final class Rounds {
     private volatile Duration lastLength = Duration.ZERO;
 
     /** @param idle the time since the last round of an earlier term */
-    Rounds(Term term, Duration idle) {
+    public Rounds(Term term, Duration idle) {
         this.term = term;
         this.lastEndNanos = term.scheduler().nanoTime() - idle.toNanos();
     }
 
-    boolean due(Duration interval) {
+    public boolean due(Duration interval) {
         Duration idle = term.scheduler().since(lastEndNanos);
         return idle.compareTo(interval) >= 0 && idle.compareTo(lastLength.multipliedBy(PAUSE_PER_ROUND_TIME)) >= 0;
     }
 
-    void run(Runnable round) {
+    public void run(Runnable round) {
         call(() -> {
             round.run();
             return true;
         });
     }
 
-    <T> T call(Supplier<T> round) {
+    public <T> T call(Supplier<T> round) {
         term.awaitCondition(() -> running.compareAndSet(false, true));
         long startNanos = term.scheduler().nanoTime();
         try {

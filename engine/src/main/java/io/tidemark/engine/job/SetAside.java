@@ -7,18 +7,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The objects that a background job has found damaged, and leaves alone for a while so that its other work goes on. */
-final class SetAside {
+public final class SetAside {
     private static final Duration TIME = Duration.ofMinutes(1);
 
     private final Scheduler scheduler;
     private final Map<String, Long> sinceNanos = new ConcurrentHashMap<>();
 
-    SetAside(Scheduler scheduler) {
+    public SetAside(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Runs one attempt of the job, and sets aside the object that it fails on. */
-    void watch(Runnable attempt) {
+    public void watch(Runnable attempt) {
         sinceNanos.values().removeIf(since -> scheduler.since(since).compareTo(TIME) > 0);
         try {
             attempt.run();
@@ -28,7 +28,7 @@ final class SetAside {
         }
     }
 
-    boolean has(String location) {
+    public boolean has(String location) {
         return sinceNanos.containsKey(location);
     }
 }

@@ -6,7 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.log.Sequencer;
@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 /** One server's term as a table's sequencer: what its jobs work with. */
 public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
-    static final Duration PATIENCE = Duration.ofMillis(400);
+    public static final Duration PATIENCE = Duration.ofMillis(400);
 
     public TableState state() {
         return sequencer.state();
@@ -41,13 +41,13 @@ public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifet
     }
 
     /** The rows for each task that spread a job over all slots, a few tasks each, but not thinly. */
-    long taskRows(long totalRows) {
+    public long taskRows(long totalRows) {
         long most = settings().taskRows();
         return Math.clamp(totalRows / (4L * Math.max(1, board.slots())), Math.max(1, most / 16), most);
     }
 
     /** Waits for a condition that only the passing of records or time can bring about. */
-    void awaitCondition(BooleanSupplier condition) {
+    public void awaitCondition(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             if (!lifetime.pause(Duration.ofMillis(50))) {
                 throw ended();

@@ -1,2 +1,2 @@
-/** What a sequencer runs in the background: builds, merges, settling, compaction and cleanup. */
+/** What all of a sequencer's background jobs are made of. */
 package io.tidemark.engine.job;

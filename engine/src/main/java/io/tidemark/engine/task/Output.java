@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 
 /** Where a task writes: under its job's pin. */
 public record Output(String prefix) {
-    Supplier<String> names(NodeContext node, String extension) {
+    public Supplier<String> names(NodeContext node, String extension) {
         return () -> prefix + node.scheduler().uniqueName() + "." + extension;
     }
 }

@@ -3,6 +3,15 @@ package io.tidemark.engine.task;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.build.IndexFiles;
+import io.tidemark.engine.build.IndexRows;
+import io.tidemark.engine.build.MergeRange;
+import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.settling.FindSuspects;
+import io.tidemark.engine.settling.PackKeys;
+import io.tidemark.engine.settling.SettleFiles;
+import io.tidemark.engine.verify.TakeSurvey;
 
 /** Self-contained work for any worker. It writes only under new names, so it can run twice. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

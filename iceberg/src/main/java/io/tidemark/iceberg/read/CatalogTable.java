@@ -1,8 +1,8 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.read.TableReader;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;

@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;

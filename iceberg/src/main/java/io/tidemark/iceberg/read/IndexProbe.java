@@ -1,6 +1,6 @@
 package io.tidemark.iceberg.read;
 
-import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;

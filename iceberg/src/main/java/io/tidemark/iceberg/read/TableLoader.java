@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergView;

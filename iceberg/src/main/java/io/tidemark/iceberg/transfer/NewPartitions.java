@@ -1,10 +1,10 @@
 package io.tidemark.iceberg.transfer;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.engine.command.CatalogFiles;
-import io.tidemark.engine.command.Commit;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.commit.CatalogFiles;
+import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.metadata.IcebergView;

@@ -3,7 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.text.JsonValues;

@@ -2,7 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import java.util.function.Supplier;
 
 /** Spares the hot routes a look at the catalog. */

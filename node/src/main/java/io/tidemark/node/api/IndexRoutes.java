@@ -2,12 +2,12 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.LimitIndex;
-import io.tidemark.engine.server.Server;
 import io.tidemark.format.run.Layout;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;

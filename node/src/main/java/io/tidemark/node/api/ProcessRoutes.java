@@ -2,8 +2,8 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ReadCache;
-import io.tidemark.engine.PieceExchange;
-import io.tidemark.engine.task.IndexFiles;
+import io.tidemark.engine.build.IndexFiles;
+import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;

@@ -2,7 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.read.Answer;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowOutput;

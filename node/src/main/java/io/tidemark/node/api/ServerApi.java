@@ -1,7 +1,7 @@
 package io.tidemark.node.api;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.http.HttpTransport;

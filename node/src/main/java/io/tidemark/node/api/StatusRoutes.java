@@ -3,7 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Json;

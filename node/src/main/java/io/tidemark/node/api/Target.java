@@ -1,9 +1,9 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Command;
-import io.tidemark.engine.server.Caller;
-import io.tidemark.engine.server.Server;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
 import java.util.regex.Matcher;

@@ -2,7 +2,7 @@ package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.http.Json;

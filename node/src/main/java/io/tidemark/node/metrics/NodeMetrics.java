@@ -9,7 +9,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.core.ReadCache;
-import io.tidemark.engine.server.Server;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.util.function.ToDoubleFunction;

@@ -2,7 +2,7 @@ package io.tidemark.simulation.check;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.read.Verification;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Question;

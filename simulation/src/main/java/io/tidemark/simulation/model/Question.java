@@ -1,6 +1,6 @@
 package io.tidemark.simulation.model;
 
-import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;

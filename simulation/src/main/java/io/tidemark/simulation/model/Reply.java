@@ -1,7 +1,7 @@
 package io.tidemark.simulation.model;
 
-import io.tidemark.engine.read.Answer;
-import io.tidemark.engine.read.ReadStats;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.ReadStats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

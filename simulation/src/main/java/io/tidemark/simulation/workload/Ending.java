@@ -2,7 +2,7 @@ package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
-import io.tidemark.engine.read.Condition;
-import io.tidemark.engine.read.ReadOptions;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.Layout;

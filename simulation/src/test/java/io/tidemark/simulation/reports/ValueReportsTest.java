@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.command.AddColumn;
-import io.tidemark.engine.read.Condition;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;

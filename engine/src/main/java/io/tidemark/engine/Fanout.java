@@ -1,0 +1,77 @@
+package io.tidemark.engine;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Spreads the steps of lookups over threads. Steps that hit a cache take microseconds, so they stay on the caller's
+ * thread until they have proved slow. All lookups share one bound on further threads, and each always has its own, so a
+ * large answer cannot starve a point lookup.
+ */
+public final class Fanout {
+    private static final Duration SLOW = Duration.ofMillis(1);
+    /** A store that can use this many threads is missing its caches, so steps need not prove that they are slow. */
+    private static final int COLD_PARALLELISM = 128;
+
+    private final Scheduler scheduler;
+    private final ObjectStore store;
+    private int helpersBusy;
+
+    public Fanout(Scheduler scheduler, ObjectStore store) {
+        this.scheduler = scheduler;
+        this.store = store;
+    }
+
+    public <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> step) {
+        List<B> results = new ArrayList<>(inputs.size());
+        boolean cold = cold();
+        long start = scheduler.nanoTime();
+        while (results.size() < inputs.size()) {
+            int helpers = !cold && scheduler.since(start).compareTo(SLOW) < 0
+                    ? 0
+                    : borrow(inputs.size() - results.size() - 1);
+            if (helpers == 0) {
+                results.add(step.apply(inputs.get(results.size())));
+                continue;
+            }
+            try {
+                results.addAll(scheduler.map(inputs.subList(results.size(), inputs.size()), helpers + 1, step));
+            } finally {
+                giveBack(helpers);
+            }
+        }
+        return results;
+    }
+
+    public boolean cold() {
+        return store.usefulParallelism() >= COLD_PARALLELISM;
+    }
+
+    /** For work that only saves time. Nobody waits for it, or hears of its failure. */
+    public void startIfFree(Runnable work) {
+        if (borrow(1) == 1) {
+            scheduler.start(() -> {
+                try {
+                    work.run();
+                } finally {
+                    giveBack(1);
+                }
+            });
+        }
+    }
+
+    // Half of what is free, so that the next lookup finds some too.
+    private synchronized int borrow(int wanted) {
+        int granted = Math.clamp(Math.ceilDiv(store.usefulParallelism() - helpersBusy, 2), 0, wanted);
+        helpersBusy += granted;
+        return granted;
+    }
+
+    private synchronized void giveBack(int helpers) {
+        helpersBusy -= helpers;
+    }
+}

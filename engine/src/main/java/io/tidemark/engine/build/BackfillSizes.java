@@ -1,0 +1,62 @@
+package io.tidemark.engine.build;
+
+/**
+ * How a backfill divides its work. Large pieces are cheaper, since each stores a repeated key once and every range reads
+ * from every piece. But the last one to finish keeps all slots waiting, so pieces shrink as the work runs out.
+ *
+ * @param taskRows as in the settings
+ * @param rowsPerSecond the build's limit, or 0
+ */
+record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
+    /** Bounds the pieces and the ranges of a segment, and so the reads of its merge. */
+    static final int MAX_FAN = 512;
+
+    private static final int SMALL_SEGMENT_SHARE_OF_TASK_ROWS = 4;
+    private static final int SMALLEST_SHARE_OF_TASK_ROWS = 16;
+    // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
+    private static final int SMALLEST_PIECES_PER_SLOT = 12;
+    private static final int RANGES_PER_SLOT = 4;
+    // A request costs about as much as merging this many entries.
+    private static final int ENTRIES_PER_READ = 1 << 15;
+    // Up to this many tasks, keeping slots busy is worth the smaller reads. Beyond it the store is the limit.
+    private static final int AMPLE_FAN = 128;
+
+    BackfillSizes {
+        slots = Math.max(1, slots);
+    }
+
+    /** @param rowsLeft those of this piece and all after it, later segments included */
+    long pieceRows(long segmentRows, long rowsLeft) {
+        long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
+        long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
+        long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
+        // A throttled build takes small pieces, so that its load and its progress are even.
+        long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
+        return Math.max(Math.min(wanted, allowed), segmentRows / MAX_FAN);
+    }
+
+    /** Ranges are of one size, so they come in whole rounds over the slots. */
+    int ranges(long segmentRows, int pieces) {
+        if (pieces == 1 && isSmall(segmentRows)) {
+            return 1;
+        }
+        long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
+        long worthReading = Math.max(Math.min(slots, AMPLE_FAN), segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
+        long ranges = Math.max(
+                Math.ceilDiv(segmentRows, 2 * largestRows()), Math.min(Math.ceilDiv(segmentRows, rows), worthReading));
+        return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);
+    }
+
+    /** One task sorts this much in about the time that it takes to hand out a merge, and its piece needs none. */
+    boolean isSmall(long segmentRows) {
+        return segmentRows <= taskRows / SMALL_SEGMENT_SHARE_OF_TASK_ROWS;
+    }
+
+    private long largestRows() {
+        return taskRows + taskRows / 2;
+    }
+
+    private long smallestRows() {
+        return Math.max(1, taskRows / SMALLEST_SHARE_OF_TASK_ROWS);
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.SetAside;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.timeline.change.FilesCovered;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Covers the files that came without entries for one index. */
+public final class DebtPayer {
+    private final Term term;
+    private final IndexSpec index;
+    private final TaskGroup quick = new TaskGroup(Lane.QUICK);
+    private final TaskGroup large = new TaskGroup(Lane.UPKEEP);
+    // One unreadable file must not keep the others of its task in debt.
+    private final SetAside unreadable;
+
+    public DebtPayer(Term term, IndexSpec index) {
+        this.term = term;
+        this.index = index;
+        this.unreadable = new SetAside(term.scheduler());
+    }
+
+    public void payInBackground() {
+        unreadable.watch(
+                () -> pay(Term.PATIENCE, file -> !unreadable.has(file.source().location())));
+    }
+
+    void payNow() {
+        pay(Duration.ZERO, file -> true);
+    }
+
+    private void pay(Duration patience, Predicate<DataFile> wanted) {
+        if (owed(term.state()).noneMatch(wanted)) {
+            return;
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+            List<DataFile> files = owed(job.snapshot()).filter(wanted).toList();
+            long taskRows =
+                    term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
+            job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
+                    .map(group -> IndexTasks.index(job, groupFor(group), index, group, IndexFiles.Purpose.LATER_FILES)
+                            .thenCompose(run -> job.record(new FilesCovered(job.pin(), index.id(), run))))
+                    .toList());
+        }
+    }
+
+    private TaskGroup groupFor(List<DataFile> files) {
+        return files.stream().mapToLong(DataFile::rows).sum()
+                        <= 2 * term.settings().smallRunRows()
+                ? quick
+                : large;
+    }
+
+    private Stream<DataFile> owed(TableState state) {
+        return state.index(index.id()).coverage().debt().stream().map(id -> Objects.requireNonNull(state.file(id)));
+    }
+}

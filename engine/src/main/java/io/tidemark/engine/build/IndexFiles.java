@@ -1,0 +1,43 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
+import java.util.List;
+
+/** Writes the entries of some files. */
+public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output)
+        implements Task<Shards> {
+    /** Counts rows when their task starts, so the excess over a build's rows is what it did twice. */
+    public static final String BACKFILL_ROWS = "tidemark.backfill.rows";
+
+    /** What the entries are for. */
+    public enum Purpose {
+        /** An input for a backfill's merge. */
+        PIECE,
+        /** All of a backfill's segment, which needs no merge. */
+        SEGMENT,
+        /** A run for files that came after the plan. */
+        LATER_FILES
+    }
+
+    @Override
+    public Shards run(NodeContext node) {
+        if (purpose != Purpose.LATER_FILES) {
+            node.metrics()
+                    .counter(BACKFILL_ROWS)
+                    .increment(files.stream().mapToLong(ParquetSource::rows).sum());
+        }
+        boolean piece = purpose == Purpose.PIECE;
+        return new Shards(
+                node.runWriter().index(index, files, piece, output.names(node, "run")),
+                piece ? node.pieces().url() : null);
+    }
+
+    @Override
+    public Class<Shards> resultType() {
+        return Shards.class;
+    }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
+
+/** Writes the entries of one file from one position up to another, as a step towards a backfill's piece. */
+public record IndexRows(IndexSpec index, ParquetSource file, int from, int to, Output output) implements Task<Shards> {
+    @Override
+    public Shards run(NodeContext node) {
+        node.metrics().counter(IndexFiles.BACKFILL_ROWS).increment(to - from);
+        return new Shards(node.runWriter().indexRows(index, file, from, to, output.names(node, "run")));
+    }
+
+    @Override
+    public Class<Shards> resultType() {
+        return Shards.class;
+    }
+}

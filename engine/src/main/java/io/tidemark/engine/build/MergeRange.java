@@ -1,0 +1,46 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.RangeMerge;
+import io.tidemark.format.run.RunMerger;
+import io.tidemark.store.ObjectStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Merges one key range of several runs.
+ *
+ * @param keepers for each input, the URL of a worker that may have it in memory, or the empty string; or none at all
+ */
+public record MergeRange(
+        Layout layout, RangeMerge range, List<String> keepers, List<Enclosure> enclosures, Output output)
+        implements Task<Shards> {
+    @Override
+    public Shards run(NodeContext node) {
+        Map<String, String> byLocation = new HashMap<>();
+        for (int i = 0; i < keepers.size(); i++) {
+            String keeper = keepers.get(i);
+            if (!keeper.isEmpty()) {
+                range.inputs()
+                        .get(i)
+                        .shards()
+                        .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
+            }
+        }
+        return node.pieces().merge(node, byLocation, store -> merge(node, Enclosure.before(store, enclosures)));
+    }
+
+    private Shards merge(NodeContext node, ObjectStore store) {
+        RunMerger merger = new RunMerger(store, node.scheduler(), node.cache());
+        return new Shards(merger.merge(layout, range, output.names(node, "run")));
+    }
+
+    @Override
+    public Class<Shards> resultType() {
+        return Shards.class;
+    }
+}

@@ -1,0 +1,16 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.format.run.Shard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a task that writes index entries.
+ *
+ * @param keeper the URL of the worker that has them in its memory, if any does
+ */
+public record Shards(List<Shard> list, @Nullable String keeper) {
+    public Shards(List<Shard> list) {
+        this(list, null);
+    }
+}

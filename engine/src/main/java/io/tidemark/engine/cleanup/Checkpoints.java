@@ -1,0 +1,72 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.TableLog.Checkpoint;
+import io.tidemark.timeline.log.Timeline;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Writes checkpoints off the lock, and deletes the log behind them. */
+public final class Checkpoints {
+    /**
+     * The interval grows in step with a larger checkpoint. That bounds the time spent on writing them, and keeps the log
+     * after one for long enough that a server can load it and catch up.
+     */
+    private static final double BYTES_PER_INTERVAL = 4 << 20;
+    /** The log holds index values, so even a quiet one is trimmed, and sooner if the table erases sooner. */
+    private static final long MOST_SECONDS_APART = 3600;
+
+    private static final long LEAST_SECONDS_APART = 5;
+
+    private final Term term;
+    private final Timeline timeline;
+    private volatile @Nullable Checkpoint last;
+    private volatile long lastNanos;
+
+    public Checkpoints(Term term, Timeline timeline) {
+        this.term = term;
+        this.timeline = timeline;
+        this.lastNanos = term.scheduler().nanoTime();
+    }
+
+    public void writeIfDue() {
+        if (last == null) {
+            last = timeline.log().latestCheckpoint();
+        }
+        Checkpoint previous = last;
+        Head head = timeline.known();
+        if (head.slot() >= slotOfNext(previous, term.settings())) {
+            write(head);
+            // The boundary stays one checkpoint behind, so that followers go on reading slots.
+            if (previous.slot() > 1) {
+                timeline.log().trimThrough(previous.slot());
+            }
+        } else if (term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0) {
+            replaceLog();
+        }
+    }
+
+    static long slotOfNext(Checkpoint previous, Settings settings) {
+        return previous.slot()
+                + (long) (settings.checkpointSlots() * Math.max(1, previous.bytes() / BYTES_PER_INTERVAL));
+    }
+
+    /** Leaves only a checkpoint of the present. */
+    public void replaceLog() {
+        Head head = timeline.known();
+        write(head);
+        timeline.log().trimThrough(head.slot());
+    }
+
+    private static Duration longestInterval(Head head) {
+        return Duration.ofSeconds(
+                Math.clamp(head.state().header().retention().eraseSeconds(), LEAST_SECONDS_APART, MOST_SECONDS_APART));
+    }
+
+    private void write(Head head) {
+        last = timeline.log().writeCheckpoint(head);
+        lastNanos = term.scheduler().nanoTime();
+    }
+}

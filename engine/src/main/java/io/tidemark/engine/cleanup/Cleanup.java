@@ -1,0 +1,134 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.index.IndexJobs;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Stamp;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/** First moves the horizon on the timeline, then deletes the objects that nothing names any more. */
+public final class Cleanup {
+    private static final int FILES_PER_RECORD = 1000;
+    private static final int OBJECTS_PER_TASK = 1000;
+
+    private final Term term;
+    private final IndexJobs indexes;
+    private final AbandonedFiles abandoned;
+
+    public Cleanup(Term term, IndexJobs indexes) {
+        this.term = term;
+        this.indexes = indexes;
+        this.abandoned = new AbandonedFiles(term.scheduler());
+    }
+
+    /** Objects that neither the state at an instant nor a later one names. */
+    public record Doomed(long instant, List<String> locations) {}
+
+    /** All of a round but the deleting. */
+    public Doomed mark(Retention retention, long furthestHorizon, Effort effort) {
+        expire(retention, furthestHorizon, effort);
+        indexes.purgeRuns(effort);
+        List<String> incoming = list(term.state().paths().incoming());
+        voidAbandoned(incoming, retention, effort);
+        return mark(term.confirmedState(), incoming);
+    }
+
+    /** Any durable state will do, however old. Leaves out the files of Iceberg clients. */
+    public Doomed markAsOf(TableState state) {
+        return mark(state, List.of());
+    }
+
+    public void expire(Retention retention, long furthestHorizon, Effort effort) {
+        TableState state = term.state();
+        long oldEnough =
+                lastDurableFor(retention.instantSeconds(), state::lastStampedBy).orElse(0L);
+        // A horizon is always an event, so that a read by time finds one.
+        Long event = state.history().floorKey(Math.min(oldEnough, furthestHorizon));
+        long horizon = event == null ? state.horizon() : event;
+        long voidBefore = lastDurableFor(retention.requestSeconds(), state.ledger()::lastMarkBy)
+                .orElse(state.ledger().voidBefore());
+        List<Long> dead = state.files().byId().values().stream()
+                .filter(file -> file.removedAt() <= horizon)
+                .map(DataFile::id)
+                .toList();
+        if (dead.isEmpty()
+                && horizon == state.horizon()
+                && voidBefore == state.ledger().voidBefore()) {
+            return;
+        }
+        for (List<Long> files : dead.isEmpty() ? List.of(dead) : Groups.ofSize(dead, FILES_PER_RECORD)) {
+            term.scheduler()
+                    .await(term.sequencer()
+                            .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
+        }
+    }
+
+    /**
+     * Until its put has landed, the instant before it is still the latest, and writers begin on that one. A batch is
+     * stamped before its own put, but after those of all earlier batches.
+     */
+    private Optional<Long> lastDurableFor(long seconds, LongFunction<Optional<Stamp>> lastStampedBy) {
+        long limit = term.scheduler().nowMillis() - seconds * 1000;
+        return lastStampedBy
+                .apply(limit)
+                .flatMap(last -> seconds == 0 || term.sequencer().durableBy(last) <= limit
+                        ? Optional.of(last)
+                        : lastStampedBy.apply(last.timeMillis() - 1))
+                .map(Stamp::instant);
+    }
+
+    private void voidAbandoned(List<String> incoming, Retention retention, Effort effort) {
+        for (List<String> files :
+                Groups.ofSize(abandoned.among(incoming, term.state().ledger(), retention), FILES_PER_RECORD)) {
+            term.scheduler().await(term.sequencer().submit(new Cleaned(0, 0, List.of(), files), effort.patience()));
+        }
+    }
+
+    private List<String> list(String folder) {
+        return term.node().store().list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    private Doomed mark(TableState state, List<String> incoming) {
+        Garbage garbage = new Garbage(state);
+        Stream<String> listed = Stream.of(
+                        state.paths().uploads(),
+                        state.paths().work(),
+                        state.paths().iceberg())
+                .flatMap(folder -> list(folder).stream());
+        return new Doomed(
+                state.instant(),
+                Stream.concat(listed, incoming.stream())
+                        .filter(garbage::includes)
+                        .toList());
+    }
+
+    public void sweep(Doomed doomed, Effort effort) {
+        if (doomed.locations().isEmpty()) {
+            return;
+        }
+        // A job that began earlier works on an earlier state, which may still name these objects.
+        term.awaitCondition(
+                () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
+            TaskGroup tasks = new TaskGroup(Lane.UPKEEP, true);
+            job.awaitAll(Groups.ofSize(doomed.locations(), OBJECTS_PER_TASK).stream()
+                    .map(group -> job.run(new DeleteObjects(group), tasks))
+                    .toList());
+        }
+    }
+}

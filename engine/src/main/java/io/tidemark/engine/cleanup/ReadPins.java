@@ -1,0 +1,44 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.PinEnded;
+import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.state.Pin;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Pins that long reads hold from any server. One that is not renewed ends, so a dead reader cannot stop cleanup. */
+public final class ReadPins {
+    public static final Duration LEASE = Duration.ofSeconds(15);
+
+    private final Term term;
+    private final Map<Long, Long> renewedNanos = new ConcurrentHashMap<>();
+
+    public ReadPins(Term term) {
+        this.term = term;
+    }
+
+    public long take() {
+        long pin = term.record(new PinTaken(Pin.Kind.READ)).instant();
+        renewedNanos.put(pin, term.scheduler().nanoTime());
+        term.lifetime()
+                .repeatWhile(() -> renewedNanos.containsKey(pin), "Watching pin " + pin, LEASE.dividedBy(3), () -> {
+                    Long renewed = renewedNanos.get(pin);
+                    if (renewed != null && term.scheduler().since(renewed).compareTo(LEASE) > 0) {
+                        end(pin);
+                    }
+                });
+        return pin;
+    }
+
+    public void renew(long pin) {
+        renewedNanos.replace(pin, term.scheduler().nanoTime());
+    }
+
+    public void end(long pin) {
+        if (renewedNanos.remove(pin) != null) {
+            term.record(new PinEnded(pin));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Deleting what no instant needs any more. */
+package io.tidemark.engine.cleanup;

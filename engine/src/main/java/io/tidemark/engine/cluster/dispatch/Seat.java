@@ -1,0 +1,89 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.StoreUse;
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a server knows of one worker. Guarded by the board. */
+final class Seat {
+    /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
+    private static final int LEAST_QUICK_TASKS = 2;
+
+    record Lease(Ticket ticket, long startNanos) {}
+
+    final Map<Long, Lease> leases = new LinkedHashMap<>();
+    long sequence = -1;
+    int slots;
+
+    @Nullable
+    String url;
+
+    long heardNanos;
+    long restUntilNanos;
+    Pace toldPace = Pace.UNLIMITED;
+    long toldToStandUntilNanos;
+    Map<Lane, StoreUse> uses = Map.of();
+
+    @Nullable
+    CompletableFuture<Map<Long, Ticket>> waitingPoll;
+
+    Seat(long nowNanos) {
+        restUntilNanos = nowNanos;
+        toldToStandUntilNanos = nowNanos;
+    }
+
+    boolean hasRoom(Lane lane) {
+        return lane == Lane.QUICK
+                ? leases.size() - busySlots() < Math.max(LEAST_QUICK_TASKS, slots)
+                : busySlots() < slots;
+    }
+
+    long busySlots() {
+        return leases.values().stream()
+                .filter(lease -> lease.ticket().group.lane != Lane.QUICK)
+                .count();
+    }
+
+    /** The time for which the pace held a task since the last poll does not count towards its being slow. */
+    void excuse(long nowNanos) {
+        for (Lease lease : leases.values()) {
+            long nanos = Math.min(nowNanos - heardNanos, nowNanos - lease.startNanos());
+            StoreUse use = uses.get(lease.ticket().group.lane);
+            lease.ticket().waitedSinceNanos += use == null ? 0 : (long) (nanos * use.heldShare());
+        }
+    }
+
+    int tasksOnlyApart(Lane lane) {
+        StoreUse use = uses.get(lane);
+        return use == null || !use.onlyApart()
+                ? 0
+                : (int) leases.values().stream()
+                        .filter(lease -> lease.ticket().group.lane == lane)
+                        .count();
+    }
+
+    boolean needsTelling(Pace pace) {
+        return leases.values().stream().anyMatch(lease -> pace.differsNotably(toldPace, lease.ticket().group.lane));
+    }
+
+    /** Whether its tasks may use a store, or a machine, that commits use too. */
+    boolean mayDelayWrites() {
+        return leases.values().stream()
+                .map(lease -> uses.get(lease.ticket().group.lane))
+                .anyMatch(use -> use == null || !use.onlyApart());
+    }
+
+    boolean needsTelling(Duration standstill, long nowNanos) {
+        long toldNanos = Math.max(0, toldToStandUntilNanos - nowNanos);
+        return standstill.isZero() ? toldNanos > 0 : standstill.toNanos() > 2 * toldNanos;
+    }
+
+    boolean runs(Ticket ticket) {
+        return leases.values().stream().anyMatch(lease -> lease.ticket() == ticket);
+    }
+}

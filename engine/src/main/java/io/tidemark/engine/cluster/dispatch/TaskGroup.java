@@ -1,0 +1,46 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+
+/** Tasks of a like size, whose usual duration shows which one is slow. Guarded by the board. */
+public final class TaskGroup {
+    private static final double SLOW_FACTOR = 3;
+    /** Slots are idle by then, and everything waits for these tasks. */
+    private static final double SLOW_FACTOR_OF_LAST_TASKS = 1.25;
+
+    private static final int TASKS_PER_LAST_TASK = 8;
+    private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
+
+    final Lane lane;
+    final boolean brief;
+    long submitted;
+    boolean sealed;
+    private long finished;
+    private long totalNanos;
+
+    public TaskGroup(Lane lane) {
+        this(lane, false);
+    }
+
+    /** @param brief a few short tasks, which go ahead of a lane's long rounds */
+    public TaskGroup(Lane lane, boolean brief) {
+        this.lane = lane;
+        this.brief = brief;
+    }
+
+    void finished(long nanos) {
+        finished++;
+        totalNanos += nanos;
+    }
+
+    boolean slow(long nanos) {
+        if (finished == 0) {
+            return nanos > UNKNOWN_SLOW_NANOS;
+        }
+        boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
+        return nanos
+                > Math.max(MIN_SLOW_NANOS, (last ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR) * totalNanos / finished);
+    }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.task.Task;
+import java.util.concurrent.CompletableFuture;
+
+/** A task from its submission until its first completion. Guarded by the board. */
+final class Ticket {
+    final TaskGroup group;
+    // Encoded only when leased: the tasks of a round share their long list of commits.
+    final Task<?> task;
+    final CompletableFuture<Result> result = new CompletableFuture<>();
+    int running;
+    /** The start of its last copy, put off by the time for which the pace has held it. */
+    long waitedSinceNanos;
+
+    int failures;
+    boolean queued;
+
+    Ticket(TaskGroup group, Task<?> task) {
+        this.group = group;
+        this.task = task;
+    }
+}

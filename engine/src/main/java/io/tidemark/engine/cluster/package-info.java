@@ -1,0 +1,2 @@
+/** Servers, workers and what passes between them. */
+package io.tidemark.engine.cluster;

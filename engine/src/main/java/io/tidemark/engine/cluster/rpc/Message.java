@@ -1,0 +1,66 @@
+package io.tidemark.engine.cluster.rpc;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.pace.Pace;
+import io.tidemark.engine.pace.StoreUse;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.timeline.log.Smile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes say to servers. Commands and tasks travel inside, already encoded. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+    @JsonSubTypes.Type(Message.Forward.class),
+    @JsonSubTypes.Type(Message.Ping.class),
+    @JsonSubTypes.Type(Message.AskHashes.class),
+    @JsonSubTypes.Type(Message.Poll.class),
+    @JsonSubTypes.Type(Message.Report.class)
+})
+public sealed interface Message {
+    /** Runs a command if the receiver is the table's sequencer. */
+    record Forward(String tableId, byte[] command) implements Message {}
+
+    /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
+    record Ping(String tableId) implements Message {}
+
+    /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
+    record AskHashes(List<KeysRef> keySets) implements Message {}
+
+    record Hashes(List<byte[]> sections) {}
+
+    /**
+     * A worker's heartbeat and request for tasks. The reply is {@link Assignments}.
+     *
+     * @param sequence exposes a poll that was overtaken by a later one
+     * @param slots those that other servers' tasks leave free
+     * @param running this server's tasks that it has received and not yet reported
+     * @param uses for the lanes of those tasks
+     * @param url where other workers can ask it for its pieces, if they can
+     */
+    record Poll(
+            String worker,
+            long sequence,
+            int slots,
+            Set<Long> running,
+            Map<Lane, StoreUse> uses,
+            @Nullable String url) implements Message {}
+
+    record Report(String worker, long task, Result result) implements Message {}
+
+    /** @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise */
+    record Assignments(List<Assignment> tasks, Pace pace, long standstillNanos) {}
+
+    record Assignment(long id, Lane lane, byte[] task) {}
+
+    default <R> R send(Transport transport, String url, Duration timeout, Class<R> replyType) {
+        return Smile.read(transport.call(url, Smile.write(this), timeout), Result.class)
+                .get(replyType);
+    }
+}

@@ -1,0 +1,23 @@
+package io.tidemark.engine.cluster.rpc;
+
+import io.tidemark.timeline.log.Smile;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An encoded value, or why there is none. */
+public record Result(byte[] value, @Nullable Failure failure) {
+    public static Result of(Supplier<?> work) {
+        try {
+            return new Result(Smile.write(work.get()), null);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return new Result(new byte[0], Failure.of(e));
+        }
+    }
+
+    public <R> R get(Class<R> type) {
+        if (failure != null) {
+            throw failure.toException();
+        }
+        return Smile.read(value, type);
+    }
+}

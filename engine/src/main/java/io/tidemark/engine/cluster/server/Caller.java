@@ -1,0 +1,23 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+
+/**
+ * Whoever asked for a change. A request may have lain in a frozen server's socket since before what the server now sees.
+ * But if its caller still waits after the server has looked, it had not yet given up and gone on to later requests.
+ */
+@FunctionalInterface
+public interface Caller {
+    /** A caller in this process. */
+    Caller PRESENT = () -> true;
+
+    boolean waiting();
+
+    /** Call it after reading what the change is bound to, never before. */
+    default void checkWaiting() {
+        if (!waiting()) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "The client has closed its connection, so the request may be out of date. Keep it open until the reply.");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.format.tail.KeptHashes;
+import io.tidemark.format.tail.Scratch;
+import io.tidemark.store.ImportPolicy;
+
+/** What all the tables on one server share. */
+record Host(
+        NodeContext node,
+        String url,
+        ImportPolicy imports,
+        Scratch scratch,
+        KeptHashes hashes,
+        KeptEntries entries,
+        TaskBoard board,
+        Lifetime lifetime,
+        Candidacy candidacy) {}

@@ -1,0 +1,213 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.cleanup.Remains;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.DiscardRun;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.engine.verify.BoardSurveyors;
+import io.tidemark.engine.verify.Surveyors;
+import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
+final class HostedTable implements TableSource {
+    private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
+    private final Host host;
+    private final Scheduler scheduler;
+    private final String id;
+    private final Timeline timeline;
+    private final Succession succession;
+    private final Remains remains;
+    private volatile TableReader reader;
+    private final AtomicBoolean started = new AtomicBoolean();
+
+    HostedTable(Host host, String id) {
+        this.host = host;
+        this.scheduler = host.node().scheduler();
+        this.id = id;
+        this.timeline =
+                new Timeline(new TableLog(host.node().store(), id), scheduler, changes -> reader().expect(changes));
+        this.succession = new Succession(host, timeline);
+        this.remains = new Remains(host.node().store(), timeline);
+        this.reader = new TableReader(host.node(), this, host.scratch());
+    }
+
+    HostedTable started() {
+        if (started.compareAndSet(false, true)) {
+            host.lifetime()
+                    .repeatWhile(
+                            remains::untouched, "Warming table " + id, WARMING_INTERVAL, () -> reader().keepWarm());
+            host.lifetime()
+                    .repeatWhile(remains::mayGrow, "Following table " + id, Succession.PING_INTERVAL, this::follow);
+        }
+        return this;
+    }
+
+    private void follow() {
+        if (timeline.known().state().header().dropped()) {
+            purge();
+            host.lifetime().pause(remains.nextPause());
+        } else {
+            succession.watch();
+        }
+    }
+
+    Timeline timeline() {
+        return timeline;
+    }
+
+    Succession succession() {
+        return succession;
+    }
+
+    TableReader reader() {
+        return reader;
+    }
+
+    @Override
+    public TableState fresh() {
+        return unlessDropped(timeline.fresh().state());
+    }
+
+    @Override
+    public TableState fresh(Runnable meanwhile) {
+        return unlessDropped(timeline.fresh(meanwhile).state());
+    }
+
+    private static TableState unlessDropped(TableState state) {
+        if (state.header().dropped()) {
+            throw Server.noSuchTable(state.name());
+        }
+        return state;
+    }
+
+    @Override
+    public TableState known() {
+        return timeline.known().state();
+    }
+
+    @Override
+    public FreshHashes freshHashes() {
+        return new SequencersHashes(host, timeline);
+    }
+
+    @Override
+    public void reportDamagedRun(long indexId, long runId) {
+        execute(new DiscardRun(indexId, runId));
+    }
+
+    @Override
+    public @Nullable Surveyors surveyors(TableState state) {
+        return BoardSurveyors.ifWorthwhile(host.node(), host.board(), host.lifetime(), state);
+    }
+
+    @Override
+    public <T> T whilePinned(Function<TableState, T> work) {
+        long pin = execute(new ReadPin.Take());
+        Lifetime holding = new Lifetime(scheduler);
+        holding.repeat("Renewing pin " + pin, ReadPins.LEASE.dividedBy(4), () -> execute(new ReadPin.Renew(pin)));
+        try {
+            return work.apply(fresh());
+        } finally {
+            holding.end();
+            host.lifetime().attempt("Ending pin " + pin, () -> execute(new ReadPin.End(pin)));
+        }
+    }
+
+    long execute(Command command) {
+        return execute(command, null, Caller.PRESENT);
+    }
+
+    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
+    long execute(Command command, @Nullable TableState atArrival, Caller caller) {
+        Copies copies = new Copies(command, atArrival, timeline, caller);
+        long startNanos = scheduler.nanoTime();
+        BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
+                && host.lifetime().alive();
+        for (int tries = 1; ; tries++) {
+            try {
+                return attempt(copies.next(), inTime);
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
+                    throw e;
+                }
+            }
+            scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
+        }
+    }
+
+    /** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
+    void drop(boolean keepFiles) {
+        try {
+            execute(new DropTable(keepFiles));
+        } catch (TidemarkException e) {
+            if (!timeline.fresh().state().header().dropped()) {
+                throw e;
+            }
+        }
+    }
+
+    long executeHere(Command command) {
+        Leadership leadership = succession.leadership().orElseThrow(Succession::notLeading);
+        try {
+            return command.run(leadership);
+        } catch (DamagedObjectException damage) {
+            // A fence ends this term's pins, so the object may just have been cleaned up by a successor.
+            leadership.term().confirmedState();
+            throw damage;
+        }
+    }
+
+    /** Lets go of a dropped table, and deletes its objects. */
+    void purge() {
+        succession.resign();
+        // The old reader holds the tail.
+        reader = new TableReader(host.node(), this, host.scratch());
+        remains.delete();
+    }
+
+    private long attempt(Command command, BooleanSupplier inTime) {
+        TableState known = timeline.known().state();
+        if (known.header().dropped()) {
+            throw Server.noSuchTable(known.name());
+        }
+        Leader leader = known.leader();
+        boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
+        CompletableFuture<Long> outcome = scheduler.fork(() -> here
+                ? executeHere(command)
+                : new Message.Forward(id, Smile.write(command))
+                        .send(host.node().transport(), leader.url(), command.timeout(), Long.class));
+        // A frozen sequencer never replies, so its successor's fence ends the wait.
+        while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
+            if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "The table's sequencer did not answer in time, so the outcome is unknown");
+            }
+        }
+        return scheduler.await(outcome);
+    }
+}

@@ -1,0 +1,324 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.tail.KeptHashes;
+import io.tidemark.format.tail.Scratch;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Answers for every table in a store, and sequences those for which it wrote the last fence. */
+public final class Server implements AutoCloseable {
+    private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+    /** With the store out of reach, the other servers find out by the silence. */
+    private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(1);
+
+    /** Commits may be waiting for this server, and need no warm cache. */
+    private static final Duration HURRIED_WARM_UP = Duration.ofSeconds(3);
+    /** While other servers sequence, they answer lookups better than this one would. */
+    private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(15);
+
+    private static final int LOCK_TIME_POLLS = 50;
+    private static final Duration STATE_POLL_PAUSE = Duration.ofMillis(10);
+
+    private final Host host;
+    private final Catalog catalog;
+    private final ServerDirectory directory;
+    private final HostedTables tables;
+
+    /** A server with no disk of its own. */
+    public Server(NodeContext node, String url, ImportPolicy imports) {
+        this(node, url, imports, Scratch.IN_HEAP);
+    }
+
+    /** {@code url} is where other nodes reach {@link #handle}. */
+    public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch) {
+        this.host = new Host(
+                node,
+                url,
+                imports,
+                scratch,
+                new KeptHashes(),
+                new KeptEntries(),
+                new TaskBoard(node.scheduler(), node.store().isNear()),
+                new Lifetime(node.scheduler()),
+                new Candidacy());
+        this.catalog = new Catalog(node.store());
+        this.tables = new HostedTables(host, catalog);
+        this.directory = new ServerDirectory(node.store());
+    }
+
+    /** Until this call the server follows its tables, but sequences none. */
+    public void start() {
+        directory.add(host.url());
+        host.candidacy().begin();
+        // The leaving of an earlier server at this address may land after this one has joined.
+        host.lifetime().repeat("Staying in the directory", DISCOVERY_INTERVAL, () -> {
+            if (!directory.urls().contains(host.url()) && host.lifetime().alive()) {
+                directory.add(host.url());
+            }
+        });
+        host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
+        host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, this::openTables);
+    }
+
+    /** Returns when each table's state is loaded, or has failed to load. A large one takes many seconds. */
+    public void openTables() {
+        catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> tables.find(name)));
+    }
+
+    /** Readies the open tables for quick lookups. It goes on in the background if it outlasts its time. */
+    public void warmUp() {
+        Scheduler scheduler = host.node().scheduler();
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<?> warming = scheduler.start(() -> tables.named()
+                .forEach(table -> host.lifetime()
+                        .attempt("Warming a table", () -> table.reader().warmUp(this::othersLead))));
+        Duration wait = HURRIED_WARM_UP;
+        while (!scheduler.awaitDone(warming, wait)
+                && othersLead()
+                && scheduler.since(startNanos).compareTo(LONGEST_WARM_UP) < 0) {
+            wait = Succession.PING_INTERVAL;
+        }
+    }
+
+    private boolean othersLead() {
+        return tables.named().stream().allMatch(table -> table.succession().ledElsewhere());
+    }
+
+    public TableState createTable(TableDefinition definition) {
+        return createTable(vacancy(definition.name(), Caller.PRESENT), definition);
+    }
+
+    public TableState createTable(Vacancy vacancy, TableDefinition definition) {
+        String id = host.node().scheduler().uniqueName();
+        return createTable(
+                vacancy,
+                new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false),
+                List.of());
+    }
+
+    /** The table gets its name only after the commands have run, so nobody sees it half made. */
+    public TableState createTable(Vacancy vacancy, TableHeader header, List<Command> first) {
+        String name = header.name();
+        TableLog log = new TableLog(host.node().store(), header.id());
+        // An Iceberg client brings the id that it was given, and may bring it twice.
+        if (log.started()) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
+        }
+        log.create(header, host.node().scheduler().nowMillis());
+        HostedTable table = tables.hosted(header.id());
+        try {
+            first.forEach(table::execute);
+        } catch (TidemarkException e) {
+            // After an unknown outcome a second copy of the request may still name the table.
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.drop(false));
+            }
+            throw e;
+        }
+        if (!catalog.claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
+            table.drop(false);
+            throw exists(name);
+        }
+        return table.fresh();
+    }
+
+    /** Throws {@code exists} if a table has the name. */
+    public Vacancy vacancy(String name, Caller caller) {
+        Vacancy vacancy = new Vacancy(nextGeneration(name));
+        caller.checkWaiting();
+        return vacancy;
+    }
+
+    public List<String> tableNames() {
+        return catalog.names().stream()
+                .filter(name -> findTable(name).isPresent())
+                .toList();
+    }
+
+    /** Sees every commit that was acknowledged before this call. */
+    public TableState table(String name) {
+        return findTable(name).orElseThrow(() -> noSuchTable(name));
+    }
+
+    /**
+     * As {@link #table}, for a writer that knows the table and only wants news of its indexes. The sequencer has those
+     * first, so it does not ask the store. If it was deposed a moment ago, the writer is merely a straggler.
+     */
+    public TableState tableForWriter(String name, String knownId) {
+        HostedTable table = open(name);
+        TableState known = table.known();
+        if (!known.id().equals(knownId)
+                || known.header().dropped()
+                || table.succession().leadership().isEmpty()) {
+            return table(name);
+        }
+        host.board().partBegins();
+        return known;
+    }
+
+    public boolean sequences(String table) {
+        return open(table).succession().leadership().isPresent();
+    }
+
+    /** The tables as this server last saw them, with no request to the store. */
+    public List<TableState> knownTables() {
+        return tables.named().stream()
+                .map(table -> table.timeline().known().state())
+                .filter(state -> !state.header().dropped())
+                .toList();
+    }
+
+    /** An index's latest status. A lock time follows its step by one record, so this waits a moment for it. */
+    public Index index(String table, String name) {
+        TableState state = table(table);
+        for (int i = 0;
+                i < LOCK_TIME_POLLS
+                        && state.index(name).awaitsLockTime(state.leader().epoch());
+                i++) {
+            host.node().scheduler().sleep(STATE_POLL_PAUSE);
+            state = table(table);
+        }
+        return state.index(name);
+    }
+
+    /** Waits while the index is building, as far as this server knows. That takes no request to the store. */
+    public void awaitBuild(String table, String name, Duration longest) {
+        HostedTable hosted = open(table);
+        Scheduler scheduler = host.node().scheduler();
+        long startNanos = scheduler.nanoTime();
+        while (scheduler.since(startNanos).compareTo(longest) < 0
+                && hosted.known().indexes().values().stream()
+                        .anyMatch(index -> index.name().equals(name) && index.building())) {
+            scheduler.sleep(STATE_POLL_PAUSE);
+        }
+    }
+
+    public TableReader reader(String table) {
+        return open(table).reader();
+    }
+
+    /** Returns the command's instant. After {@code unavailable} its outcome is unknown. */
+    public long execute(String table, Command command) {
+        return execute(table, command, Caller.PRESENT);
+    }
+
+    public long execute(String table, Command command, Caller caller) {
+        return open(table).execute(command, null, caller);
+    }
+
+    public long execute(TableState table, Command command) {
+        return execute(table, command, Caller.PRESENT);
+    }
+
+    /** As by name, but it undoes nothing that came after this state, and leaves a later table of the name alone. */
+    public long execute(TableState table, Command command, Caller caller) {
+        return tables.hosted(table.id()).execute(command, table, caller);
+    }
+
+    /** @param keepFiles leaves the table's objects on the store */
+    public void dropTable(TableState table, boolean keepFiles, Caller caller) {
+        caller.checkWaiting();
+        tables.hosted(table.id()).drop(keepFiles);
+    }
+
+    public TaskBoard board() {
+        return host.board();
+    }
+
+    /** Includes servers that died without leaving. */
+    public List<String> serverUrls() {
+        return directory.urls();
+    }
+
+    /** Answers what another node sent through its {@link Transport}. */
+    public byte[] handle(byte[] message) {
+        return Smile.write(Result.of(() -> switch (Smile.read(message, Message.class)) {
+            case Message.Forward forward ->
+                tables.alreadyHosted(forward.tableId()).executeHere(Smile.read(forward.command(), Command.class));
+            case Message.Ping ping ->
+                tables.alreadyHosted(ping.tableId()).succession().vouch();
+            case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
+            case Message.Poll poll -> host.board().poll(poll);
+            case Message.Report report -> {
+                host.board().report(report);
+                yield true;
+            }
+        }));
+    }
+
+    /** Lets other servers sequence this one's tables at once. It goes on answering, and takes none of them back. */
+    public void handOver() {
+        host.candidacy().end();
+        Scheduler scheduler = host.node().scheduler();
+        CompletableFuture<?>[] each = tables.all().stream()
+                .map(table -> scheduler.start(table.succession()::handOver))
+                .toArray(CompletableFuture<?>[]::new);
+        scheduler.awaitDone(CompletableFuture.allOf(each), LONGEST_HAND_OVER);
+    }
+
+    @Override
+    public void close() {
+        host.lifetime().end();
+        tables.all().forEach(table -> table.succession().resign());
+        host.lifetime().attempt("Leaving the directory", () -> directory.remove(host.url()));
+    }
+
+    static TidemarkException noSuchTable(String name) {
+        return ErrorCode.NOT_FOUND.error("There is no table '" + name + "'");
+    }
+
+    private static TidemarkException exists(String name) {
+        return ErrorCode.EXISTS.error("Table '" + name + "' already exists");
+    }
+
+    public Optional<TableState> findTable(String name) {
+        // The second look follows the catalog, if the first showed that the name's table was dropped.
+        return Stream.generate(() -> tables.find(name))
+                .limit(2)
+                .takeWhile(Optional::isPresent)
+                .map(table -> table.orElseThrow().timeline().fresh().state())
+                .filter(state -> !state.header().dropped())
+                .findFirst();
+    }
+
+    private int nextGeneration(String name) {
+        Optional<Catalog.Entry> previous = catalog.latest(name);
+        if (previous.isEmpty()) {
+            return 0;
+        }
+        HostedTable old = tables.hosted(previous.get().tableId());
+        if (!old.timeline().fresh().state().header().dropped()) {
+            throw exists(name);
+        }
+        // The catalog will no longer lead anybody to it.
+        old.purge();
+        return previous.get().generation() + 1;
+    }
+
+    private HostedTable open(String name) {
+        return tables.find(name).orElseThrow(() -> noSuchTable(name));
+    }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.engine.cluster.worker;
+
+import io.tidemark.core.Loopback;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.log.Smile;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's dealings with one server: polling it, and running and reporting its tasks. */
+final class ServerLink {
+    private static final Duration CALL_TIMEOUT = TaskBoard.POLL_WAIT.multipliedBy(3);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+    private static final Duration SLOT_WAIT = Duration.ofMillis(20);
+    private static final int REPORT_ATTEMPTS = 8;
+
+    private final NodeContext node;
+    private final Lifetime lifetime;
+    private final String url;
+    private final String worker;
+    private final int slots;
+    private final AtomicInteger busySlots;
+    private final AtomicInteger ownBusySlots = new AtomicInteger();
+    private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
+    private final Lanes lanes;
+    private final @Nullable String urlForPeers;
+    private long sequence;
+    private volatile boolean listed = true;
+
+    ServerLink(
+            NodeContext node,
+            Lifetime lifetime,
+            String url,
+            String worker,
+            int slots,
+            AtomicInteger busySlots,
+            Lanes lanes) {
+        this.node = node;
+        this.lifetime = lifetime;
+        this.url = url;
+        this.worker = worker;
+        this.slots = slots;
+        this.busySlots = busySlots;
+        this.lanes = lanes;
+        // To the workers of a server on another machine, a loopback address would mean some other process.
+        String own = node.pieces().url();
+        this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
+    }
+
+    private static boolean onLoopback(String url) {
+        return Loopback.isHost(URI.create(url).getHost());
+    }
+
+    ServerLink start() {
+        lifetime.repeatWhile(() -> listed, "Polling " + url, Duration.ZERO, this::poll);
+        return this;
+    }
+
+    boolean retireUnlessIn(List<String> urls) {
+        listed = urls.contains(url);
+        return !listed;
+    }
+
+    private void poll() {
+        int othersBusy = busySlots.get() - ownBusySlots.get();
+        // One slot is always on offer, so a server with a long queue cannot keep the others out.
+        Message poll = new Message.Poll(
+                worker,
+                sequence++,
+                Math.clamp(slots - othersBusy, 1, slots),
+                new TreeSet<>(unreported),
+                lanes.uses(url),
+                urlForPeers);
+        try {
+            Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
+            lanes.standStill(url, Duration.ofNanos(reply.standstillNanos()));
+            lanes.setPace(url, reply.pace());
+            for (Message.Assignment assignment : reply.tasks()) {
+                unreported.add(assignment.id());
+                node.scheduler().start(() -> runAndReport(assignment));
+            }
+        } catch (TidemarkException unreachable) {
+            lifetime.pause(RETRY_PAUSE);
+        }
+    }
+
+    private void runAndReport(Message.Assignment assignment) {
+        try {
+            Supplier<Result> work = () -> Result.of(() -> lifetime.excusedAtEnd(
+                    () -> lanes.run(url, assignment.lane(), Smile.read(assignment.task(), Task.class)::run)));
+            report(new Message.Report(
+                    worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
+        } finally {
+            unreported.remove(assignment.id());
+        }
+    }
+
+    /** Two servers may fill the same free slot, and the heap is sized for the slots, so one of them waits. */
+    private Result inSlot(Supplier<Result> work) {
+        while (busySlots.getAndUpdate(busy -> Math.min(slots, busy + 1)) == slots) {
+            node.scheduler().sleep(SLOT_WAIT);
+        }
+        ownBusySlots.incrementAndGet();
+        try {
+            return work.get();
+        } finally {
+            busySlots.decrementAndGet();
+            ownBusySlots.decrementAndGet();
+        }
+    }
+
+    private void report(Message.Report report) {
+        for (int attempt = 0; attempt < REPORT_ATTEMPTS && lifetime.alive(); attempt++) {
+            try {
+                report.send(node.transport(), url, CALL_TIMEOUT, Boolean.class);
+                return;
+            } catch (TidemarkException unreachable) {
+                lifetime.pause(RETRY_PAUSE);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.engine.cluster.worker;
+
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.build.PieceExchange;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs tasks for every server in the store's directory. It keeps no durable state and does not follow any log. */
+public final class Worker implements AutoCloseable {
+    private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration EMPTY_DIRECTORY_INTERVAL = Duration.ofMillis(200);
+    /** Nobody tells a worker that a build has ended. One that only paused reads its pieces from the store. */
+    private static final Duration PIECE_IDLE_TIME = Duration.ofMinutes(1);
+
+    private final NodeContext node;
+    private final String name;
+    private final int slots;
+    private final Lifetime lifetime;
+    private final Lanes lanes;
+    private final AtomicInteger busySlots = new AtomicInteger();
+    private final Map<String, ServerLink> links = new TreeMap<>();
+
+    public Worker(NodeContext node, String name, int slots) {
+        this.node = node;
+        this.name = name + "#" + node.scheduler().uniqueName().substring(0, 8);
+        this.slots = slots;
+        this.lanes = new Lanes(node);
+        this.lifetime = new Lifetime(node.scheduler());
+    }
+
+    public void start() {
+        long startNanos = node.scheduler().nanoTime();
+        lifetime.repeat("Finding servers", EMPTY_DIRECTORY_INTERVAL, () -> {
+            findServers();
+            // Servers that start together with this worker should not wait a whole interval for it.
+            Duration age = node.scheduler().since(startNanos);
+            if (!links.isEmpty()) {
+                lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
+            }
+        });
+        lifetime.repeat(
+                "Forgetting pieces",
+                PIECE_IDLE_TIME,
+                lanes.contextOf(Lane.BUILD).runWriter()::forgetUnusedPieces);
+    }
+
+    /** Answers another worker. */
+    public byte[] handle(byte[] message) {
+        return PieceExchange.answer(lanes.contextOf(Lane.BUILD), message);
+    }
+
+    @Override
+    public void close() {
+        lifetime.end();
+    }
+
+    private void findServers() {
+        List<String> urls = new ServerDirectory(node.store()).urls();
+        links.values().removeIf(link -> link.retireUnlessIn(urls));
+        for (String url : urls) {
+            links.computeIfAbsent(
+                    url, unused -> new ServerLink(node, lifetime, url, name, slots, busySlots, lanes).start());
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The worker. */
+package io.tidemark.engine.cluster.worker;

@@ -1,0 +1,51 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files that the Iceberg catalog has inspected for a commit, because only it knows how their fields are bound.
+ *
+ * @param tableId the table that they were inspected for
+ * @param deleted rows that an imported table had deleted already
+ */
+public record CatalogFiles(
+        String tableId,
+        List<ParquetSource> sources,
+        @Nullable Deleted deleted,
+        SnapshotTerms terms) {
+    /** @param vectors by place in {@code sources}, all in objects of the upload */
+    public record Deleted(UploadName upload, Map<Integer, VectorRef> vectors) {}
+
+    /** Returns the files' locations, if the table may read them. */
+    List<String> checkedLocations(String id, ImportPolicy imports) {
+        if (!id.equals(tableId)) {
+            throw ErrorCode.NOT_FOUND.error("The table was dropped during the commit");
+        }
+        TablePaths paths = new TablePaths(id);
+        if (deleted != null
+                && !deleted.vectors.values().stream()
+                        .allMatch(vector ->
+                                paths.uploadOf(vector.slice().location()).equals(Optional.of(deleted.upload)))) {
+            throw ErrorCode.INVALID.error("Invalid commit: its deletion vectors are not in its upload");
+        }
+        List<String> locations = sources.stream().map(ParquetSource::location).toList();
+        for (String location : locations) {
+            if (!location.equals(
+                    location.startsWith(paths.incoming()) ? Locations.requireKey(location) : imports.check(location))) {
+                throw ErrorCode.INVALID.error("Invalid location '" + location + "': it is not in its canonical form");
+            }
+        }
+        return locations;
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.command.TableJobs;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.pace.Write;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits parts, and then files that are taken in place, atomically.
+ *
+ * @param upsert never treat the files as a keyed table's first import
+ * @param catalog takes the place of parts and files in a commit of the Iceberg catalog
+ */
+public record Commit(
+        String requestId,
+        List<String> parts,
+        List<String> files,
+        boolean upsert,
+        @Nullable CatalogFiles catalog) implements Command {
+    private static final int MAX_REQUEST_ID_LENGTH = 1024;
+    /** A bulk import is slow whatever a build does. */
+    private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
+
+    public Commit {
+        if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
+            throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+        }
+    }
+
+    public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
+        this(requestId, parts, files, upsert, null);
+    }
+
+    public static Commit of(String requestId, CatalogFiles catalog, boolean upsert) {
+        return new Commit(requestId, List.of(), List.of(), upsert, catalog);
+    }
+
+    @Override
+    public long run(Leadership leader) {
+        return leader.term().board().committing(parts.size(), () -> commit(leader));
+    }
+
+    private long commit(Leadership leader) {
+        Term term = leader.term();
+        long startNanos = term.scheduler().nanoTime();
+        Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
+        OptionalLong first = term.state().ledger().judge(idAlone);
+        if (first.isPresent()) {
+            return first.getAsLong();
+        }
+        Ledger.Claim claim = idAlone;
+        Schema schema = term.state().schema();
+        Committed committed;
+        Duration writingTime;
+        try {
+            CommitLoader loader = new CommitLoader(leader, this);
+            claim = loader.claim();
+            committed = loader.load();
+            writingTime = loader.writingTime();
+        } catch (TidemarkException unusable) {
+            TableState confirmed = term.confirmedState();
+            // Another server can show a new column before its sequencer hears that the put has landed.
+            if (!confirmed.schema().equals(schema)) {
+                throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
+            }
+            // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
+            return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
+        }
+        long instant;
+        try {
+            instant = term.record(committed).instant();
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.EXPIRED) {
+                throw e;
+            }
+            // If only what this server uploaded for the commit has been voided, another try uploads it anew.
+            return term.confirmedState()
+                    .ledger()
+                    .judge(claim)
+                    .orElseThrow(
+                            () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
+        }
+        if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
+            term.board()
+                    .wrote(write(term, committed, writingTime, term.scheduler().since(startNanos)));
+        }
+        return instant;
+    }
+
+    private static Write write(Term term, Committed committed, Duration writing, Duration call) {
+        long bytes = committed.parts().stream()
+                .map(Part::data)
+                .filter(Objects::nonNull)
+                .mapToLong(ParquetSource::size)
+                .sum();
+        TableState state = term.state();
+        return new Write(state.id(), writing, call, bytes, TableJobs.roundsIn(state.tail(), term.settings()));
+    }
+
+    @Override
+    public Duration timeout() {
+        int inputs = parts.size()
+                + files.size()
+                + (catalog == null ? 0 : catalog.sources().size());
+        return Command.super.timeout().plusMillis(200L * inputs);
+    }
+}

@@ -1,0 +1,221 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.part.PartLoader;
+import io.tidemark.format.part.PartToken;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.RunWriter;
+import io.tidemark.format.run.Shard;
+import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.store.Locations;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Does a commit's reading and checking before the lock. */
+final class CommitLoader {
+    private static final int PARALLEL_READS = 32;
+    /** An import may name 400,000 files, and each waits for two small requests. */
+    private static final int PARALLEL_FOOTERS = 256;
+    /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
+    private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
+
+    private static final long MAX_KEYS = 50_000_000;
+
+    private final Leadership leader;
+    private final NodeContext node;
+    private final Commit commit;
+    private final TableSpec table;
+    private final boolean firstImport;
+    private final List<PartToken> tokens;
+    private final List<String> files;
+    private final @Nullable CatalogFiles catalog;
+    /** Names what this server writes for the files: their keys, and entries while a build is closing. */
+    private final UploadName upload;
+
+    CommitLoader(Leadership leader, Commit commit) {
+        TableState state = leader.term().state();
+        this.leader = leader;
+        this.node = leader.term().node();
+        this.commit = commit;
+        this.table = state.spec();
+        this.firstImport = state.schema().keyed()
+                && Committed.neverWritten(state)
+                && commit.parts().isEmpty()
+                && !commit.upsert();
+        this.tokens = commit.parts().stream().map(PartToken::parse).toList();
+        this.catalog = commit.catalog();
+        this.files = catalog == null
+                ? commit.files().stream().map(leader.imports()::check).toList()
+                : catalog.checkedLocations(table.id(), leader.imports());
+        this.upload = new UploadName(state.instant(), node.scheduler().uniqueName());
+        if (tokens.isEmpty() && files.isEmpty() && catalog == null) {
+            throw ErrorCode.INVALID.error("Invalid commit: it has no parts and no files");
+        }
+        if (tokens.stream().anyMatch(token -> !token.tableId().equals(table.id()))) {
+            throw ErrorCode.INVALID.error("Invalid part: it was written for another table");
+        }
+        checkDistinct(
+                "part", tokens.stream().map(token -> token.name().toString()).toList());
+        checkDistinct("file", files);
+    }
+
+    /** What the caller brought, without this server's own upload. */
+    Ledger.Claim claim() {
+        return claim(false);
+    }
+
+    private Ledger.Claim claim(boolean usedUpload) {
+        List<UploadName> uploads =
+                new ArrayList<>(tokens.stream().map(PartToken::name).toList());
+        if (usedUpload) {
+            uploads.add(upload);
+        }
+        if (catalog != null && catalog.deleted() != null) {
+            uploads.add(catalog.deleted().upload());
+        }
+        return new Ledger.Claim(commit.requestId(), uploads, files);
+    }
+
+    /** Parts are written side by side. */
+    Duration writingTime() {
+        return tokens.stream()
+                .map(PartToken::writingTime)
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
+    }
+
+    Committed load() {
+        // Fails early what the lock would refuse, before any file is read.
+        leader.term().state().ledger().judge(claim());
+        Scheduler scheduler = node.scheduler();
+        PartLoader loader =
+                new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep, this::keepEntries);
+        List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
+        parts.removeIf(part -> part.data() == null && part.keys() == null);
+        List<ParquetSource> sources = catalog == null ? inspectFiles() : catalog.sources();
+        boolean needsKeys = table.schema().keyed() && !firstImport;
+        if (needsKeys && sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "Cannot upsert more than " + MAX_KEYS + " rows from files in one commit. Commit them in several.");
+        }
+        parts.addAll(scheduler.map(
+                sources,
+                PARALLEL_READS / 4,
+                source -> new Part(source, needsKeys ? storeKeys(source) : null, Map.of())));
+        List<IndexSpec> closing = leader.indexes().closing();
+        boolean quickToIndex = parts.stream()
+                        .map(Part::data)
+                        .filter(Objects::nonNull)
+                        .mapToLong(ParquetSource::rows)
+                        .sum()
+                <= node.settings().smallRunRows();
+        if (!closing.isEmpty() && quickToIndex) {
+            parts = scheduler.map(parts, PARALLEL_READS, part -> withEntries(part, closing));
+        }
+        boolean usedUpload = !closing.isEmpty() || (needsKeys && !sources.isEmpty());
+        return new Committed(
+                claim(usedUpload),
+                parts,
+                firstImport,
+                catalog == null || catalog.deleted() == null
+                        ? Map.of()
+                        : catalog.deleted().vectors(),
+                catalog == null ? SnapshotTerms.NONE : catalog.terms());
+    }
+
+    private void keepEntries(Slice slice, byte[] bytes) {
+        if (!node.store().isNear()) {
+            leader.entries().keep(slice, bytes);
+        }
+    }
+
+    private List<ParquetSource> inspectFiles() {
+        boolean inFolders = files.stream().allMatch(Locations::isFileUri);
+        return node.scheduler().map(files, inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : PARALLEL_FOOTERS, this::inspect);
+    }
+
+    private ParquetSource inspect(String file) {
+        try {
+            return node.parquet().inspect(file, table.schema());
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        }
+    }
+
+    private KeysRef storeKeys(ParquetSource source) {
+        KeySetBuilder keys = new KeySetBuilder();
+        try {
+            node.parquet().open(source).readKeys(table.schema().keyColumns(), keys::add);
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        }
+        byte[] bytes = keys.finish();
+        String location = newLocation("keys");
+        node.store().put(location, bytes);
+        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
+        leader.hashes().keep(stored, bytes);
+        return stored;
+    }
+
+    private Part withEntries(Part part, List<IndexSpec> indexes) {
+        ParquetSource data = part.data();
+        if (data == null || data.rows() == 0) {
+            return part;
+        }
+        Map<Long, List<Shard>> entries = new TreeMap<>(part.entries());
+        RunWriter writer = new RunWriter(node.store(), node.scheduler(), node.parquet());
+        for (IndexSpec index : indexes) {
+            entries.computeIfAbsent(index.id(), id -> {
+                long startNanos = node.scheduler().nanoTime();
+                List<Shard> shards = writer.index(index, List.of(data), false, () -> newLocation("run"));
+                node.metrics()
+                        .timer("tidemark.commit.closing.wait")
+                        .record(node.scheduler().since(startNanos));
+                return shards;
+            });
+        }
+        return new Part(data, part.keys(), entries);
+    }
+
+    private String newLocation(String extension) {
+        return new TablePaths(table.id())
+                .upload(upload, extension + "-" + node.scheduler().uniqueName());
+    }
+
+    /** A file that is not in the table yet is the caller's input, not damage to the table. */
+    private static TidemarkException invalid(DamagedObjectException unreadable) {
+        return ErrorCode.INVALID.error(unreadable.getMessage(), unreadable);
+    }
+
+    private static void checkDistinct(String kind, List<String> names) {
+        Set<String> seen = new HashSet<>();
+        for (String name : names) {
+            if (!seen.add(name)) {
+                throw ErrorCode.INVALID.error("Invalid commit: it names " + kind + " " + name + " twice");
+            }
+        }
+    }
+}

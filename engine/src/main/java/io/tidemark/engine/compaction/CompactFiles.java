@@ -1,0 +1,49 @@
+package io.tidemark.engine.compaction;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.build.IndexFiles;
+import io.tidemark.engine.build.Shards;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Shard;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.state.DataFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
+public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output)
+        implements Task<Part> {
+    private static final int PARALLEL_INDEXES = 3;
+
+    @Override
+    public Part run(NodeContext node) {
+        Optional<ParquetSource> written = new Compactor(node)
+                .rewrite(schema, files, output.names(node, "parquet").get());
+        Map<Long, List<Shard>> entries = new TreeMap<>();
+        if (written.isPresent()) {
+            // Each mostly waits for the store.
+            List<Shards> shards = node.scheduler()
+                    .map(
+                            indexes,
+                            PARALLEL_INDEXES,
+                            index -> new IndexFiles(
+                                            index, List.of(written.get()), IndexFiles.Purpose.LATER_FILES, output)
+                                    .run(node));
+            for (int i = 0; i < indexes.size(); i++) {
+                entries.put(indexes.get(i).id(), shards.get(i).list());
+            }
+        }
+        return new Part(written.orElse(null), null, entries);
+    }
+
+    @Override
+    public Class<Part> resultType() {
+        return Part.class;
+    }
+}

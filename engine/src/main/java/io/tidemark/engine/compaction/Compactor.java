@@ -1,0 +1,98 @@
+package io.tidemark.engine.compaction;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.Upload;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Rewrites files as one, without the rows that their vectors kill. */
+public final class Compactor {
+    /** Small files are opened ahead, because their time goes to waiting for the store. */
+    private static final long READ_AHEAD_BYTES = 32 << 20;
+
+    private static final int ROWS_BETWEEN_PAUSES = 64;
+    private static final int READ_AHEAD_FILES = 8;
+    private static final long MOST_BYTES_TO_READ_WHOLE = 2 << 20;
+
+    private final NodeContext context;
+    private final Readers readers;
+
+    public Compactor(NodeContext context) {
+        this.context = context;
+        this.readers = Readers.of(context);
+    }
+
+    /** The files must be settled through one instant, and so is the result. Writes nothing if no row is left. */
+    public Optional<ParquetSource> rewrite(Schema schema, List<DataFile> files, String location) {
+        List<DataFile> inputs = files.stream().filter(Compactor::hasLiveRows).toList();
+        if (inputs.isEmpty()) {
+            return Optional.empty();
+        }
+        Iterator<DeletionVector> vectors = readers.vectorsOf(inputs).iterator();
+        try (Upload upload = context.store().upload(location)) {
+            ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
+            Deque<CompletableFuture<Iterator<Object[]>>> ahead = new ArrayDeque<>();
+            for (int next = 0; next < inputs.size(); next++) {
+                for (DataFile file : inputs.subList(next + ahead.size(), endOfReadAhead(inputs, next))) {
+                    ahead.add(context.scheduler().fork(() -> open(schema, file)));
+                }
+                copyLiveRows(context.scheduler().await(ahead.remove()), vectors.next(), writer);
+            }
+            ParquetSource written = writer.finish(location);
+            upload.finish();
+            return Optional.of(written);
+        }
+    }
+
+    private static boolean hasLiveRows(DataFile file) {
+        return file.rows() > (file.vector() instanceof VectorRef vector ? vector.deadRows() : 0);
+    }
+
+    private static int endOfReadAhead(List<DataFile> files, int first) {
+        int end = first + 1;
+        long bytes = files.get(first).source().size();
+        while (end < Math.min(files.size(), first + READ_AHEAD_FILES)) {
+            bytes += files.get(end).source().size();
+            if (bytes > READ_AHEAD_BYTES) {
+                break;
+            }
+            end++;
+        }
+        return end;
+    }
+
+    private Iterator<Object[]> open(Schema schema, DataFile file) {
+        ParquetSource source = file.source();
+        ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
+                ? readers.parquet()
+                : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());
+        Iterator<Object[]> rows = parquet.open(source).rows(schema.columns());
+        // Asking makes the reader fetch its first rows.
+        return rows.hasNext() ? rows : Collections.emptyIterator();
+    }
+
+    private void copyLiveRows(Iterator<Object[]> rows, DeletionVector vector, ParquetWriter writer) {
+        for (int position = 0; rows.hasNext(); position++) {
+            if (position % ROWS_BETWEEN_PAUSES == 0) {
+                context.scheduler().giveWay();
+            }
+            Object[] row = rows.next();
+            if (!vector.kills(position, Long.MAX_VALUE)) {
+                writer.write(row);
+            }
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.engine.compaction;
+
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import org.jspecify.annotations.Nullable;
+
+/** A store that has read one small file whole, so that its footer and its columns take one request together. */
+final class PreloadedFile extends ForwardingStore {
+    private final String location;
+    private final byte[] bytes;
+
+    PreloadedFile(ObjectStore store, ParquetSource file) {
+        super(store);
+        this.location = file.location();
+        this.bytes = store.read(new Slice(location, 0, file.size()), file.etag());
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        if (slice.location().equals(location) && slice.offset() + slice.length() <= bytes.length) {
+            System.arraycopy(bytes, (int) slice.offset(), target, targetOffset, (int) slice.length());
+        } else {
+            super.read(slice, etag, target, targetOffset);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.engine.index;
+
+import io.tidemark.engine.job.Groups;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Which runs to merge. Tiers are of fourfold size. Low ones wait for several runs, so that an entry is rewritten once in
+ * each. High ones keep one run each, because they are what a table gains with age, and a lookup reads a block of each run.
+ */
+record MergePolicy(long smallRunRows) {
+    private static final int SMALL_RUNS_PER_MERGE = 8;
+    private static final int RUNS_PER_MERGE = 4;
+    private static final int FIRST_TIER_OF_ONE_RUN = 4;
+    private static final int MOST_RUNS_PER_MERGE = 128;
+
+    /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
+    List<List<StoredRun>> choose(List<StoredRun> runs) {
+        Map<Integer, List<StoredRun>> tiers = runs.stream()
+                .filter(stored -> stored.run().rows() <= Run.MAX_ROWS / 2)
+                .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
+        List<List<StoredRun>> merges = new ArrayList<>();
+        tiers.forEach((tier, members) -> {
+            if (members.size() >= runsPerMerge(tier)) {
+                Groups.packed(
+                                members,
+                                stored ->
+                                        Math.max((stored.run().rows() + 1.0) / Run.MAX_ROWS, 1.0 / MOST_RUNS_PER_MERGE))
+                        .stream()
+                        .filter(group -> group.size() > 1)
+                        .forEach(merges::add);
+            }
+        });
+        return merges;
+    }
+
+    private static int runsPerMerge(int tier) {
+        return tier == 0 ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
+    }
+
+    private int tier(long rows) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(rows / smallRunRows) + 1) / 2;
+    }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.engine.index;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.RunsMerged;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/** Merges one index's runs, and rewrites those that hold entries of expired files. */
+final class RunUpkeep {
+    /** A task keeps its enclosures in this server's memory for as long as it waits. */
+    private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
+
+    private final Term term;
+    private final IndexSpec index;
+    private final KeptEntries entries;
+    private final Set<Long> merging = ConcurrentHashMap.newKeySet();
+
+    RunUpkeep(Term term, IndexSpec index, KeptEntries entries) {
+        this.term = term;
+        this.index = index;
+        this.entries = entries;
+    }
+
+    /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
+    void startMerges() {
+        if (term.board().slots() == 0) {
+            // Each would hold a thread and a pin until a worker came.
+            return;
+        }
+        for (List<StoredRun> group : new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()))) {
+            if (claim(group)) {
+                term.scheduler()
+                        .start(() -> term.lifetime().attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE)));
+            }
+        }
+    }
+
+    /** Returns once no run is worth rewriting for its dead entries. */
+    void purge(Effort effort) {
+        TableState state = term.state();
+        Predicate<StoredRun> due = stored -> worthPurging(state, stored, effort);
+        if (effort != Effort.BACKGROUND) {
+            // A merge in flight may have begun before the files expired.
+            List<Long> busy = List.copyOf(merging);
+            term.awaitCondition(() -> busy.stream().noneMatch(merging::contains));
+        }
+        term.scheduler().map(idleRuns(term.state()).stream().filter(due).toList(), 8, stored -> {
+            if (claim(List.of(stored))) {
+                rewriteClaimed(stored, effort);
+            } else if (effort != Effort.BACKGROUND) {
+                term.awaitCondition(() -> !merging.contains(stored.id()));
+            }
+            return stored;
+        });
+    }
+
+    /** A run that has left its index meanwhile, or whose index is gone, needs no rewrite. */
+    private void rewriteClaimed(StoredRun stored, Effort effort) {
+        try {
+            mergeClaimed(List.of(stored), effort.patience());
+        } catch (TidemarkException e) {
+            Index current = term.confirmedState().indexes().get(index.id());
+            if (current != null && current.coverage().runs().containsKey(stored.id())) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
+        Run run = stored.run();
+        // A run that is newer than the state may cover files that the state has not heard of.
+        long deadRows = run.rows()
+                - run.retaining(id -> id >= state.files().nextId() || state.retains(id))
+                        .coveredRows()
+                        .asLongStream()
+                        .sum();
+        boolean cheap =
+                effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
+        return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || deadRows * 2 >= run.rows());
+    }
+
+    private List<StoredRun> idleRuns(TableState state) {
+        Index current = state.indexes().get(index.id());
+        return current == null
+                ? List.of()
+                : current.coverage().runs().values().stream()
+                        .filter(stored -> !merging.contains(stored.id()))
+                        .toList();
+    }
+
+    private synchronized boolean claim(List<StoredRun> group) {
+        List<Long> ids = group.stream().map(StoredRun::id).toList();
+        return Collections.disjoint(merging, ids) && merging.addAll(ids);
+    }
+
+    private void mergeClaimed(List<StoredRun> group, Duration patience) {
+        List<Long> ids = group.stream().map(StoredRun::id).toList();
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+            Index current = job.snapshot().indexes().get(index.id());
+            if (current != null && current.coverage().runs().keySet().containsAll(ids)) {
+                List<Run> inputs = group.stream()
+                        .map(stored -> stored.run().retaining(job.snapshot()::retains))
+                        .toList();
+                job.await(job.record(new RunsMerged(job.pin(), index.id(), ids, merge(job, inputs))));
+            }
+        } catch (DamagedObjectException damage) {
+            group.stream()
+                    .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
+                    .forEach(stored -> IndexTasks.discard(term, index.id(), stored.id(), damage));
+        } finally {
+            ids.forEach(merging::remove);
+        }
+    }
+
+    private Run merge(Job job, List<Run> inputs) {
+        if (IndexTasks.coveredRows(inputs) == 0) {
+            return Run.merged(inputs, List.of());
+        }
+        long rows = inputs.stream().mapToLong(Run::rows).sum();
+        Lane lane = rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
+        TaskGroup tasks = new TaskGroup(
+                lane, lane == Lane.UPKEEP && rows <= 4 * term.settings().taskRows());
+        boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
+        List<Cut> cuts = MergePlan.cuts(
+                index.layout(),
+                inputs,
+                Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
+        List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
+                .map(range -> IndexTasks.merge(
+                        job, tasks, index, range, List.of(), enclose ? entries.take(range) : List.of()))
+                .toList());
+        return Run.merged(inputs, shards.stream().flatMap(List::stream).toList());
+    }
+}

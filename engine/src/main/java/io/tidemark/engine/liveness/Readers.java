@@ -1,0 +1,74 @@
+package io.tidemark.engine.liveness;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.run.RunReader;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.KeySetReader;
+import io.tidemark.format.tail.TailLoader;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorReader;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+
+/** The readers of each stored format, over one node's store and cache. */
+public record Readers(
+        Scheduler scheduler,
+        ReadCache cache,
+        ParquetFiles parquet,
+        RunReader runs,
+        VectorReader vectors,
+        KeySetReader keySets) {
+    /** Takes a row's key, which is {@code bytes[start, end)} until it returns. */
+    public interface KeyVisitor {
+        void visit(int position, byte[] bytes, int start, int end);
+    }
+
+    public static Readers of(NodeContext context) {
+        return new Readers(
+                context.scheduler(),
+                context.cache(),
+                context.parquet(),
+                new RunReader(context.store(), context.scheduler(), context.cache()),
+                new VectorReader(context.store(), context.cache()),
+                new KeySetReader(context.store(), context.cache()));
+    }
+
+    public DeletionVector vector(DataFile file) {
+        VectorRef stored = file.vector();
+        return stored == null ? DeletionVector.EMPTY : vectors.read(stored.slice());
+    }
+
+    /** As {@link #vector} for each file, in few requests. */
+    public List<DeletionVector> vectorsOf(List<DataFile> files) {
+        List<Slice> slices = files.stream()
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .map(VectorRef::slice)
+                .toList();
+        Iterator<DeletionVector> stored = vectors.readAll(slices, scheduler).iterator();
+        return files.stream()
+                .map(file -> file.vector() == null ? DeletionVector.EMPTY : stored.next())
+                .toList();
+    }
+
+    public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
+        int[] rowsBefore = {0};
+        parquet.open(file.source()).readKeys(columns, keys -> {
+            for (int i = 0; i < keys.count(); i++) {
+                visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+            }
+            rowsBefore[0] += keys.count();
+        });
+    }
+
+    public TailLoader tailLoader() {
+        return new TailLoader(keySets, scheduler);
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.format.run.RunReader;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+
+/**
+ * Keeps the lowest addresses that are offered above a start, each once, in bounded memory. An answer of any size is a
+ * series of such windows. Safe to share between threads.
+ */
+final class AddressWindow implements RunReader.HitConsumer {
+    private final long after;
+    private final int capacity;
+    private final LongPredicate fileInTable;
+    private final LongPredicate supersedesEarlier;
+    private volatile long floor = Address.BEFORE_ALL;
+    private boolean displaced;
+    private long[] addresses = new long[8];
+    private int count;
+    private volatile long ceiling = Address.AFTER_ALL;
+
+    /** A candidate in a file that {@code supersedesEarlier} displaces all lower ones; see {@link #displacer}. */
+    AddressWindow(long after, int capacity, LongPredicate fileInTable, LongPredicate supersedesEarlier) {
+        this.supersedesEarlier = supersedesEarlier;
+        this.after = after;
+        this.capacity = capacity;
+        this.fileInTable = fileInTable;
+    }
+
+    @Override
+    public boolean wants(long fileId) {
+        if (fileId < Address.fileId(floor)) {
+            noteDisplaced();
+            return false;
+        }
+        return fileId >= Address.fileId(after) && fileId <= Address.fileId(ceiling) && fileInTable.test(fileId);
+    }
+
+    @Override
+    public void accept(long fileId, int position) {
+        long address = Address.of(fileId, position);
+        if (address > after && address <= ceiling) {
+            add(address);
+        }
+    }
+
+    /** The candidate that lower ones gave way to. They are only known to be dead if its real key is the wanted one. */
+    synchronized OptionalLong displacer() {
+        return displaced ? OptionalLong.of(floor) : OptionalLong.empty();
+    }
+
+    /** Every address up to here that was offered has been kept. */
+    long ceiling() {
+        return ceiling;
+    }
+
+    /** The addresses in order, less those of files that are not in the table. */
+    synchronized long[] finish() {
+        trim();
+        return Arrays.copyOf(addresses, count);
+    }
+
+    private synchronized void add(long address) {
+        if (address < floor) {
+            displaced = true;
+            return;
+        }
+        if (Address.fileId(address) == Address.fileId(floor) || supersedesEarlier.test(Address.fileId(address))) {
+            raiseFloor(address);
+        }
+        if (count == addresses.length) {
+            if (count >= 2 * capacity) {
+                trim();
+            } else {
+                addresses = Arrays.copyOf(addresses, Math.min(2 * count, 2 * capacity));
+            }
+        }
+        if (address <= ceiling) {
+            addresses[count++] = address;
+        }
+    }
+
+    private synchronized void noteDisplaced() {
+        displaced = true;
+    }
+
+    private void raiseFloor(long address) {
+        floor = address;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (addresses[i] >= floor) {
+                addresses[kept++] = addresses[i];
+            }
+        }
+        displaced |= kept < count;
+        count = kept;
+    }
+
+    private void trim() {
+        Arrays.sort(addresses, 0, count);
+        int kept = 0;
+        long previous = Address.BEFORE_ALL;
+        boolean inTable = false;
+        for (int i = 0; i < count; i++) {
+            long address = addresses[i];
+            if (Address.fileId(address) != Address.fileId(previous)) {
+                inTable = fileInTable.test(Address.fileId(address));
+            }
+            if (inTable && address != previous) {
+                if (kept == capacity) {
+                    ceiling = addresses[kept - 1];
+                    break;
+                }
+                addresses[kept++] = address;
+            }
+            previous = address;
+        }
+        count = kept;
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+
+/**
+ * The rows of a scan or lookup at one instant, read as they are asked for. If {@link #hasNext} throws, the answer is
+ * incomplete and must not be passed on as whole.
+ */
+public final class Answer implements Iterator<Object[]>, AutoCloseable {
+    static final List<Column> ADDRESS_COLUMNS = List.of(
+            new Column(1, "file", Type.Primitive.LONG, true), new Column(2, "position", Type.Primitive.LONG, true));
+
+    private final PageToken start;
+    private final List<Column> columns;
+    private final ReadOptions options;
+    private final ReadTrace trace;
+    private Iterator<Row> rows;
+    private long returned;
+    private long lastAddress;
+    private boolean morePages;
+
+    Answer(PageToken start, List<Column> columns, ReadOptions options, ReadTrace trace, Iterator<Row> rows) {
+        this.start = start;
+        this.columns = options.addresses() ? ADDRESS_COLUMNS : columns;
+        this.options = options;
+        this.trace = trace;
+        this.rows = rows;
+        this.lastAddress = start.lastAddress();
+    }
+
+    public long instant() {
+        return start.instant();
+    }
+
+    public List<Column> columns() {
+        return columns;
+    }
+
+    @Override
+    public boolean hasNext() {
+        boolean more = rows.hasNext();
+        morePages |= more && returned == options.limit();
+        return more && !morePages;
+    }
+
+    @Override
+    public Object[] next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        Row row = rows.next();
+        returned++;
+        lastAddress = row.address();
+        return options.addresses()
+                ? new Object[] {Address.fileId(lastAddress), (long) Address.position(lastAddress)}
+                : row.values();
+    }
+
+    /** Once drained: what to pass as {@code after}, if the limit cut the answer short. */
+    public Optional<String> nextPage() {
+        return morePages ? Optional.of(new PageToken(instant(), lastAddress, start.query()).text()) : Optional.empty();
+    }
+
+    /** How many rows a lookup has found to check so far, up to its limit. It tells early that an answer will be long. */
+    public long candidates() {
+        return Math.min(trace.candidates(), options.limit());
+    }
+
+    public ReadStats stats() {
+        return trace.stats();
+    }
+
+    /** Empty unless it was asked for. */
+    public List<String> explain() {
+        return trace.lines();
+    }
+
+    /** Reads that are under way end by themselves, and no more begin. */
+    @Override
+    public void close() {
+        rows = Collections.emptyIterator();
+    }
+}

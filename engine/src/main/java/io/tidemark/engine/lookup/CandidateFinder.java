@@ -1,0 +1,127 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.tail.TailEntry;
+import io.tidemark.format.tail.TailHit;
+import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.tail.WriteOrder;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
+final class CandidateFinder {
+    private final TableView view;
+    private final Index index;
+    private final ReadTrace trace;
+    private final List<Long> fromTail = new ArrayList<>();
+    private final KeyRanges remaining;
+    private final boolean oneKey;
+    private final boolean askedTail;
+
+    CandidateFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
+        this.view = view;
+        this.index = index;
+        this.trace = trace;
+        this.oneKey = ranges.oneKey();
+        this.askedTail = index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact();
+        this.remaining = askedTail ? answerFromTail(ranges) : ranges;
+    }
+
+    /** Counts the keys that the tail answered too: a row of one of them matches the lookup, but supersedes no other key. */
+    boolean seeksOneRecordKey() {
+        return oneKey
+                && fromTail.isEmpty()
+                && index.spec().encodesKeyOf(view.state().schema());
+    }
+
+    void fill(AddressWindow window) {
+        fromTail.forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
+        if (remaining.ranges().isEmpty()) {
+            return;
+        }
+        // A key that is left has no write in the tail, or its last one has moved to another file and superseded the
+        // rest.
+        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+        List<StoredRun> runs = index.coverage().runs().values().stream()
+                .filter(run -> !(askedTail && tailed.holds(index, run)))
+                .toList();
+        int spared = index.coverage().runs().size() - runs.size();
+        if (spared > 0) {
+            trace.readIndex(1, () -> "The tail stands in for " + spared + " runs of unsettled commits");
+        }
+        view.fanout().map(runs, run -> search(run, window));
+        List<DataFile> debt = index.coverage().debt().stream()
+                .map(view::file)
+                .filter(Objects::nonNull)
+                .filter(file -> !(askedTail && tailed.holds(file)))
+                .toList();
+        view.fanout().map(debt, file -> scan(file, window));
+    }
+
+    /**
+     * The last write of a record key supersedes all its other rows. So where the tail has that write, no run is needed,
+     * however many versions the key has had. Returns the keys that are left.
+     */
+    private KeyRanges answerFromTail(KeyRanges keys) {
+        TailSearch search = view.liveness().search();
+        WriteOrder settled = WriteOrder.endOf(TableView.settledInstant(view.state()));
+        List<@Nullable TailHit> hits = new ArrayList<>();
+        keys.ranges().forEach(key -> hits.add(search.last(key.from(), settled)));
+        search.confirm(hits.stream().filter(Objects::nonNull).toList());
+        List<KeyRange> left = new ArrayList<>();
+        for (int i = 0; i < hits.size(); i++) {
+            if (!(hits.get(i) instanceof TailHit hit
+                    && hit.write().filter(this::takeWrite).isPresent())) {
+                left.add(keys.ranges().get(i));
+            }
+        }
+        int answered = hits.size() - left.size();
+        if (answered > 0) {
+            trace.readIndex(
+                    answered, () -> "The tail has the last write of " + answered + " of " + hits.size() + " keys");
+        }
+        return new KeyRanges(left);
+    }
+
+    /** Returns false if the row may have moved to another file. */
+    private boolean takeWrite(TailEntry write) {
+        DataFile file = view.fileOf(write.part());
+        if (file == null) {
+            // A file that was added inside the retention cannot have expired, so such a write was a delete.
+            return write.part().instant() >= view.state().horizon();
+        }
+        if (!file.visibleAt(view.instant())) {
+            return false;
+        }
+        fromTail.add(Address.of(file.id(), write.position()));
+        return true;
+    }
+
+    private long search(StoredRun stored, AddressWindow window) {
+        Layout layout = index.spec().layout();
+        List<KeyRange> ranges = layout == Layout.HASH
+                ? new RunFilters(view.readers(), view.state().id(), index.id()).passing(stored, remaining.ranges())
+                : remaining.ranges();
+        long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
+        trace.readIndex(
+                reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
+        return reads;
+    }
+
+    private DataFile scan(DataFile file, AddressWindow window) {
+        if (window.wants(file.id())) {
+            trace.scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
+            new DebtScan(view.readers(), index.spec(), remaining)
+                    .find(file, position -> window.accept(file.id(), position));
+        }
+        return file;
+    }
+}

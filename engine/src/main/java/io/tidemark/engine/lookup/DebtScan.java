@@ -1,0 +1,73 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.timeline.state.DataFile;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/** Finds the rows of a file that no run covers, by reading its indexed columns. */
+final class DebtScan {
+    /** Every lookup reads a straggler's file until it is covered, so the hashes of a small one are kept. */
+    private static final int MAX_ROWS_TO_KEEP = 1 << 18;
+
+    private static final int POSITION_BITS = Integer.numberOfTrailingZeros(MAX_ROWS_TO_KEEP);
+
+    private record HashesKey(String location, long index) {}
+
+    private final Readers readers;
+    private final IndexSpec index;
+    private final KeyRanges ranges;
+
+    DebtScan(Readers readers, IndexSpec index, KeyRanges ranges) {
+        this.readers = readers;
+        this.index = index;
+        this.ranges = ranges;
+    }
+
+    /** As from a run, the positions for a hash index are only candidates. */
+    void find(DataFile file, IntConsumer positions) {
+        if (index.layout() != Layout.HASH || file.rows() > MAX_ROWS_TO_KEEP) {
+            forEachKey(file, (position, bytes, start, end) -> {
+                if (ranges.contains(bytes, start, end)) {
+                    positions.accept(position);
+                }
+            });
+            return;
+        }
+        long[] entries = readers.cache()
+                .get(
+                        new HashesKey(file.source().location(), index.id()),
+                        () -> sortedEntries(file),
+                        kept -> (long) kept.length * Long.BYTES);
+        for (KeyRange key : ranges.ranges()) {
+            long first = entry(KeyHash.of(key.from()), 0);
+            int found = Arrays.binarySearch(entries, first);
+            for (int i = found >= 0 ? found : -found - 1;
+                    i < entries.length && entries[i] - first < MAX_ROWS_TO_KEEP;
+                    i++) {
+                positions.accept((int) (entries[i] - first));
+            }
+        }
+    }
+
+    private long[] sortedEntries(DataFile file) {
+        long[] entries = new long[file.rows()];
+        forEachKey(
+                file,
+                (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position));
+        Arrays.sort(entries);
+        return entries;
+    }
+
+    private static long entry(long hash, int position) {
+        return (hash << POSITION_BITS | position) & Long.MAX_VALUE;
+    }
+
+    private void forEachKey(DataFile file, Readers.KeyVisitor visitor) {
+        readers.forEachKey(file, index.columns(), visitor);
+    }
+}

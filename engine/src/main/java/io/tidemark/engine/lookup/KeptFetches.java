@@ -1,0 +1,46 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.DataFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The first few fetches of one lookup, kept for when its {@link HeadStart} turns out to be on an old state. Files never
+ * change, so what was read holds for any state.
+ */
+final class KeptFetches {
+    private static final int MOST_ROWS = Lookup.FIRST_BATCH;
+
+    private record Key(ParquetSource source, List<Column> columns, List<Integer> positions) {}
+
+    private final Readers readers;
+    private final Map<Key, List<Object[]>> kept = new ConcurrentHashMap<>();
+    private final AtomicLong rowsFetched = new AtomicLong();
+
+    KeptFetches(Readers readers) {
+        this.readers = readers;
+    }
+
+    /** Callers must not change the rows. */
+    List<Object[]> fetch(DataFile file, List<Column> columns, int[] positions) {
+        if (positions.length > MOST_ROWS) {
+            return readers.parquet().fetch(file.source(), columns, positions);
+        }
+        Key key =
+                new Key(file.source(), columns, Arrays.stream(positions).boxed().toList());
+        List<Object[]> rows = kept.get(key);
+        if (rows == null) {
+            rows = readers.parquet().fetch(file.source(), columns, positions);
+            if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS) {
+                kept.put(key, rows);
+            }
+        }
+        return rows;
+    }
+}

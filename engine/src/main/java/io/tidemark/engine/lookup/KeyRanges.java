@@ -1,0 +1,90 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A condition as sorted, disjoint ranges of encoded keys. */
+record KeyRanges(List<KeyRange> ranges) {
+    static KeyRanges of(Condition condition, String indexName, IndexSpec index) {
+        KeyEncoder encoder = new KeyEncoder(index.columns());
+        boolean equality = condition instanceof Condition.In
+                || (condition instanceof Condition.Encoded encoded && new KeyRanges(encoded.ranges()).allExact());
+        if (index.layout() == Layout.HASH && !equality) {
+            throw ErrorCode.INVALID.error("Cannot look up a prefix, a range or null in the hash index '" + indexName
+                    + "'. Use equals or in, or create a sorted index.");
+        }
+        List<KeyRange> ranges = switch (condition) {
+            case Condition.In in ->
+                in.values().stream()
+                        .flatMap(value -> encoder.equalTo(value).stream())
+                        .map(KeyRange::exactly)
+                        .toList();
+            case Condition.Prefix prefix -> List.of(encoder.prefix(prefix.leading()));
+            case Condition.Range range -> List.of(encoder.range(range.from(), range.to()));
+            case Condition.IsNull _ -> List.of(encoder.isNull());
+            case Condition.Encoded encoded -> encoded.ranges();
+        };
+        return new KeyRanges(disjoint(ranges));
+    }
+
+    /** Whether each range is one key, its {@code from}. */
+    boolean allExact() {
+        return ranges.stream()
+                .allMatch(range ->
+                        Arrays.equals(range.to(), KeyRange.exactly(range.from()).to()));
+    }
+
+    boolean oneKey() {
+        return ranges.size() == 1 && allExact();
+    }
+
+    boolean contains(byte[] bytes, int start, int end) {
+        int low = 0;
+        int high = ranges.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            byte[] from = ranges.get(middle).from();
+            if (Arrays.compareUnsigned(from, 0, from.length, bytes, start, end) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low > 0 && ranges.get(low - 1).contains(bytes, start, end);
+    }
+
+    /** Tells different conditions apart, by chance alone. */
+    int fingerprint() {
+        int hash = 1;
+        for (KeyRange range : ranges) {
+            hash = 31 * (31 * hash + Arrays.hashCode(range.from())) + Arrays.hashCode(range.to());
+        }
+        return hash;
+    }
+
+    // Ranges that only touch stay apart, so that exact keys stay exact.
+    private static List<KeyRange> disjoint(List<KeyRange> ranges) {
+        List<KeyRange> sorted = new ArrayList<>(ranges);
+        sorted.removeIf(range -> !endsAfter(range, range.from()));
+        sorted.sort((a, b) -> Arrays.compareUnsigned(a.from(), b.from()));
+        List<KeyRange> joined = new ArrayList<>();
+        for (KeyRange range : sorted) {
+            if (joined.isEmpty() || !endsAfter(joined.getLast(), range.from())) {
+                joined.add(range);
+            } else if (joined.getLast().to() instanceof byte[] end && endsAfter(range, end)) {
+                joined.add(new KeyRange(joined.removeLast().from(), range.to()));
+            }
+        }
+        return joined;
+    }
+
+    private static boolean endsAfter(KeyRange range, byte[] key) {
+        return range.to() == null || Arrays.compareUnsigned(range.to(), key) > 0;
+    }
+}

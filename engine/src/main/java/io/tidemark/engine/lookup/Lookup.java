@@ -1,0 +1,106 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.TableView;
+import io.tidemark.timeline.state.DataFile;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the live rows that match a condition, in address order. It takes candidates a window at a time and fetches
+ * them in batches. Both start small, for an early first row, and grow to a bound.
+ */
+final class Lookup implements ReadAhead.Reads {
+    private static final int MAX_WINDOW = 1 << 21;
+    private static final int FIRST_WINDOW = 1 << 11;
+    private static final int WINDOW_GROWTH = 16;
+    static final int FIRST_BATCH = 32;
+    private static final int MAX_BATCH = 1 << 13;
+    private static final int BATCH_GROWTH = 4;
+    private static final long MAX_BATCH_BYTES = 8 << 20;
+    private static final int BATCHES_AHEAD = 2;
+
+    private final TableView view;
+    private final CandidateFinder finder;
+    private final RowFetcher fetcher;
+    private final ReadTrace trace;
+    private final long limit;
+    private long searchedThrough;
+    private int windowSize;
+    private int batchSize;
+    private long[] candidates = new long[0];
+    private int next;
+    private long planned;
+
+    private Lookup(
+            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+        this.view = view;
+        this.finder = finder;
+        this.fetcher = fetcher;
+        this.trace = trace;
+        this.limit = limit;
+        this.searchedThrough = after;
+        this.windowSize = FIRST_WINDOW;
+        this.batchSize = (int) Math.min(FIRST_BATCH - 1, limit) + 1;
+    }
+
+    static Iterator<Row> rows(
+            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+        return new ReadAhead(
+                view.readers().scheduler(), BATCHES_AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
+    }
+
+    @Override
+    public @Nullable Supplier<Iterator<Row>> next(boolean early) {
+        if (early && (planned > limit || next == candidates.length)) {
+            return null;
+        }
+        while (next == candidates.length) {
+            if (searchedThrough == Address.AFTER_ALL) {
+                return null;
+            }
+            nextWindow();
+        }
+        long[] batch = nextBatch();
+        return () -> fetcher.fetch(batch).iterator();
+    }
+
+    private void nextWindow() {
+        AddressWindow window = search(finder.seeksOneRecordKey() ? view::hasUpserts : id -> false);
+        if (window.displacer().stream().anyMatch(address -> !fetcher.matches(address))) {
+            window = search(id -> false);
+        }
+        candidates = window.finish();
+        trace.foundCandidates(candidates.length);
+        next = 0;
+        searchedThrough = window.ceiling();
+        windowSize = Math.min(MAX_WINDOW, windowSize * WINDOW_GROWTH);
+    }
+
+    /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
+    private AddressWindow search(LongPredicate supersedesEarlier) {
+        AddressWindow window =
+                new AddressWindow(searchedThrough, windowSize, id -> view.file(id) != null, supersedesEarlier);
+        finder.fill(window);
+        return window;
+    }
+
+    private long[] nextBatch() {
+        // A limited answer asks for little more than it lacks; one row more tells whether another page follows.
+        long lacking = planned > limit ? (planned - limit) * 2 : limit - planned;
+        int most = (int) Math.min(batchSize - 1, lacking) + 1;
+        int first = next;
+        long bytes = 0;
+        while (next < candidates.length && next - first < most && bytes < MAX_BATCH_BYTES) {
+            DataFile file = Objects.requireNonNull(view.file(Address.fileId(candidates[next++])));
+            bytes += file.source().size() / file.rows();
+        }
+        planned += next - first;
+        batchSize = Math.min(MAX_BATCH, batchSize * BATCH_GROWTH);
+        return Arrays.copyOfRange(candidates, first, next);
+    }
+}

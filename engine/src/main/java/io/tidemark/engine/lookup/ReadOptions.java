@@ -1,0 +1,61 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.ErrorCode;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to answer a scan or a lookup.
+ *
+ * @param at the instant to read, or null for the latest
+ * @param columns null for all of them
+ * @param after an earlier answer's {@link Answer#nextPage}
+ * @param addresses return each row's file id and position in place of its columns
+ */
+public record ReadOptions(
+        @Nullable Long at,
+        @Nullable List<String> columns,
+        long limit,
+        @Nullable String after,
+        boolean addresses,
+        boolean explain) {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+    public static final ReadOptions LATEST = new ReadOptions(null, null, NO_LIMIT, null, false, false);
+
+    public ReadOptions {
+        if (limit < 0) {
+            throw ErrorCode.INVALID.error("Invalid limit " + limit + ": it cannot be negative");
+        }
+        if (columns != null && (columns.isEmpty() || new HashSet<>(columns).size() < columns.size())) {
+            throw ErrorCode.INVALID.error("Invalid columns " + columns + ": name at least one, and each only once");
+        }
+        if (columns != null && addresses) {
+            throw ErrorCode.INVALID.error("Cannot return both columns and addresses. Ask for one of them.");
+        }
+    }
+
+    public ReadOptions withAt(long instant) {
+        return new ReadOptions(instant, columns, limit, after, addresses, explain);
+    }
+
+    public ReadOptions withColumns(List<String> names) {
+        return new ReadOptions(at, names, limit, after, addresses, explain);
+    }
+
+    public ReadOptions withLimit(long rows) {
+        return new ReadOptions(at, columns, rows, after, addresses, explain);
+    }
+
+    public ReadOptions withAfter(String page) {
+        return new ReadOptions(at, columns, limit, page, addresses, explain);
+    }
+
+    public ReadOptions withAddresses() {
+        return new ReadOptions(at, columns, limit, after, true, explain);
+    }
+
+    public ReadOptions withExplain() {
+        return new ReadOptions(at, columns, limit, after, addresses, true);
+    }
+}

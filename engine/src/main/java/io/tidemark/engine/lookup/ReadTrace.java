@@ -1,0 +1,65 @@
+package io.tidemark.engine.lookup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Collects one answer's statistics and, if asked, the reasons for its reads. Safe to share between threads. */
+final class ReadTrace {
+    private static final int MAX_LINES = 200;
+
+    private final boolean explain;
+    private final List<String> lines = new ArrayList<>();
+    private long linesLeftOut;
+    private long indexReads;
+    private long dataReads;
+    private long filesScanned;
+    private long candidates;
+
+    ReadTrace(boolean explain) {
+        this.explain = explain;
+    }
+
+    synchronized void readIndex(long reads, Supplier<String> why) {
+        indexReads += reads;
+        note(why);
+    }
+
+    synchronized void fetchedRows(Supplier<String> why) {
+        dataReads++;
+        note(why);
+    }
+
+    synchronized void scannedFile(Supplier<String> why) {
+        filesScanned++;
+        note(why);
+    }
+
+    synchronized void foundCandidates(int count) {
+        candidates += count;
+    }
+
+    synchronized long candidates() {
+        return candidates;
+    }
+
+    synchronized void note(Supplier<String> line) {
+        if (explain && lines.size() < MAX_LINES) {
+            lines.add(line.get());
+        } else if (explain) {
+            linesLeftOut++;
+        }
+    }
+
+    synchronized ReadStats stats() {
+        return new ReadStats(indexReads, dataReads, filesScanned);
+    }
+
+    synchronized List<String> lines() {
+        List<String> all = new ArrayList<>(lines);
+        if (linesLeftOut > 0) {
+            all.add("... and " + linesLeftOut + " more lines");
+        }
+        return all;
+    }
+}

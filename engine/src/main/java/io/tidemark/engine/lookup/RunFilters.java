@@ -1,0 +1,73 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.HashFilter;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bloom filters of the smaller runs of one hash index, in the cache. A table gains such runs with age, and a key is in
+ * few of them. A filter is made once lookups have read about as much of its run as making it will, so an index that is
+ * seldom asked pays nothing.
+ */
+record RunFilters(Readers readers, String table, long index) {
+    private static final Logger LOG = LoggerFactory.getLogger(RunFilters.class);
+    private static final int ENTRIES_PER_PROBE = 2048;
+    private static final int LEAST_PROBES = 4;
+
+    /** Tiers are of fourfold size, so all of an index's filters take little more than the largest. */
+    private static final int SHARE_OF_CACHE = 4;
+
+    private record Key(String table, long index, long run) {}
+
+    private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
+
+    /** Those of the keys that the run may have. */
+    List<KeyRange> passing(StoredRun stored, List<KeyRange> keys) {
+        Key key = new Key(table, index, stored.id());
+        Entry entry = readers.cache().get(key, () -> new Entry(new AtomicLong(price(stored.run())), null), _ -> 0);
+        if (entry.filter() instanceof HashFilter filter) {
+            return keys.stream()
+                    .filter(one -> filter.mayContain(KeyHash.of(one.from())))
+                    .toList();
+        }
+        long left = entry.probesLeft().getAndAdd(-keys.size());
+        if (left > 0 && left <= keys.size()) {
+            readers.scheduler().start(() -> make(key, stored.run(), entry.probesLeft()));
+        }
+        return keys;
+    }
+
+    private long price(Run run) {
+        long entries = entries(run);
+        boolean fits = HashFilter.bytesFor(entries) <= readers.cache().budgetBytes() / SHARE_OF_CACHE;
+        return fits ? LEAST_PROBES + entries / ENTRIES_PER_PROBE : Long.MAX_VALUE;
+    }
+
+    private void make(Key key, Run run, AtomicLong probesLeft) {
+        // With the entries of dropped files, which a lookup on an older state may still want.
+        Run whole = new Run(new long[run.fileIds().length], run.fileRows(), run.shards());
+        HashFilter filter = new HashFilter(entries(run), KeyHash.BITS);
+        try {
+            readers.runs().scan(Layout.HASH, whole, (hash, _, _) -> filter.add(hash));
+            readers.cache().put(key, new Entry(probesLeft, filter), filter.memoryBytes());
+        } catch (TidemarkException e) {
+            LOG.debug("Cannot make a filter of run {}; lookups read the run, and report their own errors", key, e);
+            probesLeft.set(price(run));
+        }
+    }
+
+    private static long entries(Run run) {
+        return run.shards().stream().mapToLong(Shard::entries).sum();
+    }
+}

@@ -1,0 +1,299 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.Fanout;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.liveness.TableView;
+import io.tidemark.engine.verify.Verification;
+import io.tidemark.engine.verify.Verifier;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.Scratch;
+import io.tidemark.format.tail.TailBudget;
+import io.tidemark.format.tail.TailLoader;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Answers the reads of one table at any retained instant. It holds the table's tail, so a server keeps one. */
+public final class TableReader {
+    private static final Duration REHEARSAL = Duration.ofSeconds(2);
+
+    private record Question(IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns) {}
+
+    private final Readers readers;
+    private final Fanout fanout;
+    private final TableSource source;
+    private final Recovery recovery;
+    private final TailLoader tailLoader;
+    private final RollingTail tail;
+    private final Warmth warmth;
+    private final long smallRunRows;
+
+    public TableReader(NodeContext context, TableSource source, Scratch scratch) {
+        this.readers = Readers.of(context);
+        this.fanout = new Fanout(context.scheduler(), context.store());
+        this.source = source;
+        this.recovery = new Recovery(source);
+        this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
+        this.tail = new RollingTail(
+                tailLoader,
+                new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),
+                context.scheduler());
+        this.warmth = new Warmth(readers);
+        this.smallRunRows = context.settings().smallRunRows();
+    }
+
+    /**
+     * For a server that starts: loads what lookups need, and runs one on each index so that their code is loaded. While
+     * it has leisure it goes on for a little, since code that is not yet compiled cannot take a share of a heavy load.
+     */
+    public void warmUp(BooleanSupplier leisure) {
+        if (source.known().indexes().values().stream().noneMatch(Index::ready)) {
+            return;
+        }
+        warmth.noteLookup();
+        keepWarm();
+        long startNanos = readers.scheduler().nanoTime();
+        int row = 0;
+        while (rehearse(row)
+                && leisure.getAsBoolean()
+                && readers.scheduler().since(startNanos).compareTo(REHEARSAL) < 0) {
+            row++;
+        }
+    }
+
+    /** Looks one row of the first file up in each index. Returns false if there is none. */
+    private boolean rehearse(int row) {
+        TableState state = source.known();
+        DataFile file = state.filesAt(state.instant()).findFirst().orElse(null);
+        if (file == null || row >= file.rows()) {
+            return false;
+        }
+        for (Index index : state.indexes().values()) {
+            if (index.ready()) {
+                Object[] value = readers.parquet()
+                        .fetch(file.source(), index.spec().columns(), new int[] {row})
+                        .getFirst();
+                try (Answer answer =
+                        lookup(index.name(), _ -> Condition.equalTo(value), ReadOptions.LATEST.withLimit(1))) {
+                    var unused = answer.hasNext();
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Call about once a second. It does nothing for a table that has had no lookup lately. */
+    public void keepWarm() {
+        if (warmth.wanted()) {
+            TableState state = source.known();
+            CompletableFuture<?> directories =
+                    readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
+            view(state, state.instant());
+            readers.scheduler().await(directories);
+        }
+    }
+
+    /** Lookups will need the keys of these commits as soon as the log's end is confirmed, so their reads begin now. */
+    public void expect(Supplier<List<Change>> unconfirmed) {
+        if (warmth.wanted()) {
+            readers.scheduler()
+                    .start(() -> unconfirmed.get().stream()
+                            .flatMap(change ->
+                                    change instanceof Committed commit ? commit.parts().stream() : Stream.empty())
+                            .map(Part::keys)
+                            .filter(Objects::nonNull)
+                            .limit(TailLoader.MOST_EXPECTED)
+                            .forEach(tailLoader::expect));
+        }
+    }
+
+    public Answer scan(ReadOptions options) {
+        TableState state = source.fresh();
+        PageToken start = start(state, options, state.id().hashCode());
+        List<Column> columns = columns(state.schema(), options);
+        ReadTrace trace = new ReadTrace(options.explain());
+        ResumingRows.Query query =
+                (now, after) -> Scan.rows(view(now, start.instant()), columns, after, options.limit(), trace);
+        return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
+    }
+
+    /** {@code condition} is given the index's columns. */
+    public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        warmth.noteLookup();
+        KeptFetches fetches = new KeptFetches(readers);
+        return new HeadStart(
+                        source,
+                        state -> answer(state, question(state, indexName, condition, options), options, fetches))
+                .answer(known ->
+                        question(known, indexName, condition, options).ranges().oneKey());
+    }
+
+    private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
+        ReadTrace trace = new ReadTrace(options.explain());
+        ResumingRows.Query query = (now, after) -> rows(question, now, after, options.limit(), fetches, trace);
+        return new Answer(
+                question.start(),
+                question.columns(),
+                options,
+                trace,
+                new ResumingRows(recovery, query, state, question.start()));
+    }
+
+    /** Counts the rows that {@link #lookup} would return. */
+    public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        ReadOptions addresses =
+                new ReadOptions(options.at(), null, options.limit(), options.after(), true, options.explain());
+        try (Answer answer = lookup(indexName, condition, addresses)) {
+            long count = 0;
+            for (; answer.hasNext(); answer.next()) {
+                count++;
+            }
+            return new Count(answer.instant(), count, answer.stats(), answer.explain());
+        }
+    }
+
+    /** The files at an instant that hold a live match, in id order. */
+    public List<DataFile> filesWithMatches(String indexName, Function<List<Column>, Condition> condition, long at) {
+        Set<Long> ids = new TreeSet<>();
+        try (Answer answer =
+                lookup(indexName, condition, ReadOptions.LATEST.withAt(at).withAddresses())) {
+            answer.forEachRemaining(address -> ids.add((Long) address[0]));
+        }
+        TableState state = source.fresh();
+        state.checkReadable(at);
+        return ids.stream().map(id -> Objects.requireNonNull(state.file(id))).toList();
+    }
+
+    /** By file id, the positions that are dead at an instant. The files must be in the table then. */
+    public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
+        return recovering(source.fresh(), at, view -> deadPositions(view, files));
+    }
+
+    /** Compares a whole index with the data at an instant, or at the latest one. */
+    public Verification verify(String indexName, @Nullable Long at) {
+        return source.whilePinned(state -> {
+            long indexId = ready(state.index(indexName)).id();
+            return recovering(
+                    state,
+                    at == null ? state.instant() : at,
+                    view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
+                            .verify());
+        });
+    }
+
+    private static Question question(
+            TableState state, String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        IndexSpec index = ready(state.index(indexName)).spec();
+        KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
+        PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()));
+        return new Question(index, ranges, start, columns(state.schema(), options));
+    }
+
+    private Iterator<Row> rows(
+            Question question, TableState state, long after, long limit, KeptFetches fetches, ReadTrace trace) {
+        TableView view = view(state, question.start().instant());
+        IndexSpec index = question.index();
+        CandidateFinder finder =
+                new CandidateFinder(view, ready(view.state().index(index.id())), question.ranges(), trace);
+        RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
+        return Lookup.rows(view, finder, fetcher, trace, after, limit);
+    }
+
+    /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */
+    private <T> T recovering(TableState first, long at, Function<TableView, T> work) {
+        TableState state = first;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return work.apply(view(state, at));
+            } catch (DamagedObjectException damage) {
+                if (attempt == ResumingRows.MAX_ATTEMPTS) {
+                    throw damage;
+                }
+                state = recovery.after(damage, state, at);
+            }
+        }
+    }
+
+    private static Map<Long, RoaringBitmap> deadPositions(TableView view, List<DataFile> asked) {
+        List<DataFile> files = asked.stream()
+                .map(file -> Objects.requireNonNull(view.file(file.id()), "The file is not in the table"))
+                .toList();
+        Liveness liveness =
+                view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
+        Map<Long, RoaringBitmap> dead = new TreeMap<>();
+        for (List<DataFile> group : Liveness.groups(files)) {
+            List<DeletionVector> vectors = liveness.vectors(group);
+            for (int i = 0; i < group.size(); i++) {
+                dead.put(group.get(i).id(), vectors.get(i).deadAt(view.instant()));
+            }
+        }
+        return dead;
+    }
+
+    /** The view has a newer state if settling has overtaken this one. */
+    private TableView view(TableState state, long instant) {
+        TableView view = TableView.of(readers, fanout, tail, state, instant);
+        while (view == null) {
+            view = TableView.of(readers, fanout, tail, source.fresh(), instant);
+        }
+        return view;
+    }
+
+    private static Index ready(Index index) {
+        if (!index.ready()) {
+            throw ErrorCode.NOT_READY.error("Cannot use the index '" + index.name() + "': "
+                    + (index.building() ? "it is still building" : "it has failed: " + index.reason()));
+        }
+        return index;
+    }
+
+    private static PageToken start(TableState state, ReadOptions options, int query) {
+        Long at = options.at();
+        PageToken start = options.after() instanceof String page
+                ? PageToken.parse(page)
+                : new PageToken(at == null ? state.instant() : at, Address.BEFORE_ALL, query);
+        if (start.query() != query || (at != null && at != start.instant())) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid \"after\": it continues another table, index, condition or instant. Repeat the first request with it.");
+        }
+        state.checkReadable(start.instant());
+        return start;
+    }
+
+    private static List<Column> columns(Schema schema, ReadOptions options) {
+        List<String> names = options.columns();
+        if (options.addresses()) {
+            return List.of();
+        }
+        return names == null
+                ? schema.columns()
+                : names.stream().map(schema::column).toList();
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.verify.Surveyors;
+import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.timeline.state.TableState;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a reader needs from the server that follows its table. */
+public interface TableSource {
+    /** A state that has every commit that was acknowledged before this call. */
+    TableState fresh();
+
+    /** As {@link #fresh}. If that takes a while, the calling thread runs {@code meanwhile} as it waits. */
+    default TableState fresh(Runnable meanwhile) {
+        return fresh();
+    }
+
+    /** The newest state that is at hand, which may lack commits. */
+    default TableState known() {
+        return fresh();
+    }
+
+    default FreshHashes freshHashes() {
+        return FreshHashes.NONE;
+    }
+
+    /** Asks for the run to be discarded, so that its files are indexed again. */
+    void reportDamagedRun(long indexId, long runId);
+
+    /** The workers for one verification, or null if the reader is to do it alone. */
+    default @Nullable Surveyors surveyors(TableState state) {
+        return null;
+    }
+
+    /** Does long work on a fresh state, and keeps cleanup away from what that state names, where it can. */
+    default <T> T whilePinned(Function<TableState, T> work) {
+        return work.apply(fresh());
+    }
+}

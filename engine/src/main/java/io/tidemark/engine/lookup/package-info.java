@@ -1,0 +1,2 @@
+/** Scans and lookups at any retained instant. */
+package io.tidemark.engine.lookup;

@@ -1,2 +1,0 @@
-/** Scans, lookups and verification at any retained instant. */
-package io.tidemark.engine.read;

@@ -1,2 +1,0 @@
-/** The server: finding tables, following them, and taking over as sequencer. */
-package io.tidemark.engine.server;

@@ -1,2 +1,0 @@
-/** The work of settling and compaction. */
-package io.tidemark.engine.upkeep;

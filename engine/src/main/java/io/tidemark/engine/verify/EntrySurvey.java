@@ -1,0 +1,87 @@
+package io.tidemark.engine.verify;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.sort.Strides;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fingerprints the entries of some neighbouring key ranges.
+ *
+ * @param runs with each file's place, below {@code files}, for its id. Addresses here hold such places too.
+ * @param unique whether to look for entries that share a hash
+ */
+record EntrySurvey(Layout layout, List<Run> runs, List<EntryRange> ranges, int files, boolean unique)
+        implements Survey<EntrySurvey.Found> {
+    private static final int MOST_ADDRESSES = 1 << 21;
+
+    /** @param sharingAHash dead rows included. Null if there were too many, and the survey was given up. */
+    record Found(Fingerprints fingerprints, @Nullable List<long[]> sharingAHash) {}
+
+    /** The index's runs with each file's id replaced by its place in {@code ids}, and other files dropped. */
+    static List<Run> runsOf(Index index, long[] ids) {
+        return index.coverage().runs().values().stream()
+                .map(StoredRun::run)
+                .map(run -> new Run(
+                        Arrays.stream(run.fileIds())
+                                .map(id -> Math.max(Run.DROPPED, Arrays.binarySearch(ids, id)))
+                                .toArray(),
+                        run.fileRows(),
+                        run.shards()))
+                .filter(run -> run.coveredRows().findAny().isPresent())
+                .toList();
+    }
+
+    /** Leaves out the shards that the ranges do not touch. */
+    static EntrySurvey of(Layout layout, List<Run> runs, List<EntryRange> ranges, int files, boolean unique) {
+        EntryRange all =
+                new EntryRange(ranges.getFirst().from(), ranges.getLast().to());
+        return new EntrySurvey(layout, runs.stream().map(all::narrow).toList(), ranges, files, unique);
+    }
+
+    @Override
+    public Found take(Readers readers) {
+        Fingerprints found = Fingerprints.ofFiles(files);
+        List<long[]> sharing = new ArrayList<>();
+        long addresses = 0;
+        for (EntryRange range : ranges) {
+            for (long[] group : read(readers, range, found, _ -> unique)) {
+                addresses += group.length;
+                // A longer group has lost entries, which might be the live ones.
+                if (group.length > DuplicateKeys.MAX_COUNTED || addresses > MOST_ADDRESSES) {
+                    return new Found(found, null);
+                }
+                sharing.add(group);
+            }
+        }
+        return new Found(found, sharing);
+    }
+
+    /** Returns the wanted addresses that share a hash. */
+    List<long[]> read(Readers readers, EntryRange range, Fingerprints found, LongPredicate wanted) {
+        DuplicateKeys.Entries entries = new DuplicateKeys.Entries();
+        for (Run run : runs) {
+            readers.runs().scan(layout, run, range.from(), range.to(), (hash, place, position) -> {
+                found.add((int) place, hash, position);
+                long address = Address.of(place, position);
+                if (wanted.test(address)) {
+                    entries.add(hash, address);
+                }
+            });
+        }
+        return entries.sharingAHash(new Strides(readers.scheduler()::giveWay));
+    }
+
+    @Override
+    public Class<Found> resultType() {
+        return Found.class;
+    }
+}

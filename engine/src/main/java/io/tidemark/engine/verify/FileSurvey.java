@@ -1,0 +1,49 @@
+package io.tidemark.engine.verify;
+
+import io.tidemark.engine.liveness.BulkTail;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.KeyGroup;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fingerprints the indexed columns of some files, and finds their dead rows.
+ *
+ * @param tail the unsettled keys up to the instant
+ */
+record FileSurvey(
+        List<Column> columns, List<Column> keyColumns, List<DataFile> files, List<KeyGroup> tail, long instant)
+        implements Survey<FileSurvey.Found> {
+    /** @param dead the positions in each file */
+    record Found(Fingerprints fingerprints, List<int[]> dead) {}
+
+    @Override
+    public Found take(Readers readers) {
+        return BulkTail.apply(readers, keyColumns, tail, liveness -> take(readers, liveness));
+    }
+
+    Found take(Readers readers, Liveness liveness) {
+        Fingerprints found = Fingerprints.ofFiles(files.size());
+        List<int[]> dead = new ArrayList<>();
+        List<DeletionVector> vectors = liveness.vectors(files);
+        for (int i = 0; i < files.size(); i++) {
+            int file = i;
+            dead.add(vectors.get(i).deadAt(instant).toArray());
+            readers.forEachKey(
+                    files.get(i),
+                    columns,
+                    (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
+        }
+        return new Found(found, dead);
+    }
+
+    @Override
+    public Class<Found> resultType() {
+        return Found.class;
+    }
+}

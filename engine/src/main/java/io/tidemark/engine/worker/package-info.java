@@ -1,2 +1,0 @@
-/** The worker. */
-package io.tidemark.engine.worker;

@@ -1,0 +1,47 @@
+package io.tidemark.engine.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BackfillSizesTest {
+    private static final long TASK_ROWS = 4 << 20;
+    private static final long ROWS = 300_000_000;
+
+    @Test
+    void piecesShrinkAsTheWorkRunsOut() {
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(6 << 20);
+        assertThat(sizes.pieceRows(ROWS, 60_000_000)).isEqualTo(5_000_000);
+        assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(ROWS / 96);
+    }
+
+    @Test
+    void aThrottledBuildTakesHalfASecondAtATimeUnlessThatMakesTooManyPieces() {
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 2_000_000).pieceRows(ROWS, ROWS))
+                .isEqualTo(1_000_000);
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 10).pieceRows(ROWS, ROWS)).isEqualTo(ROWS / BackfillSizes.MAX_FAN);
+    }
+
+    @Test
+    void aSmallSegmentIsOnePieceAndOneRange() {
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        assertThat(sizes.pieceRows(1_000_000, 1_000_000)).isGreaterThan(1_000_000);
+        assertThat(sizes.ranges(1_000_000, 1)).isEqualTo(1);
+        assertThat(sizes.pieceRows(2_000_000, 2_000_000)).isLessThan(500_000);
+    }
+
+    @Test
+    void rangesComeInWholeRounds() {
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(48);
+        assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void manySlotsDoNotMakeAShuffleOfTinyReads() {
+        long rows = 1_500_000_000;
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).pieceRows(rows, 1)).isEqualTo(rows / 256);
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).ranges(rows, 240)).isEqualTo(200);
+        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0).ranges(rows, 512)).isEqualTo(128);
+    }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.engine.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.task.Output;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.log.Smile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PieceExchangeTest {
+    private static final IndexSpec INDEX =
+            new IndexSpec(1, Layout.HASH, List.of(new Column(1, "number", Type.Primitive.LONG, true)));
+    private static final Output OUTPUT = new Output("work/");
+    private static final int ROWS = 300_000;
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final MemoryStore store = new MemoryStore();
+    private final CountingStore mergersStore = new CountingStore(store);
+    private final AtomicInteger calls = new AtomicInteger();
+    private final NodeContext keeper = worker("keeper", new CountingStore(store), request -> request);
+    private final Shards piece = new IndexFiles(INDEX, List.of(file()), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void aMergeReadsNothingFromTheStoreWhileTheKeeperAnswers() {
+        List<Integer> merged = mergeAsking(request -> PieceExchange.answer(keeper, request));
+        assertThat(mergersStore.count(RequestKind.READ).requests()).isZero();
+        assertThat(merged).isEqualTo(mergeOn(keeper));
+    }
+
+    @Test
+    void aSilentKeeperIsAskedOnce() {
+        assertThat(mergeAsking(_ -> {
+                    throw ErrorCode.UNAVAILABLE.error("No reply in time");
+                }))
+                .isEqualTo(mergeOn(keeper));
+        assertThat(calls).hasValue(1);
+    }
+
+    @Test
+    void aKeeperThatHasRestartedIsAskedOnce() {
+        NodeContext restarted = worker("keeper", new CountingStore(store), request -> request);
+        assertThat(mergeAsking(request -> PieceExchange.answer(restarted, request)))
+                .isEqualTo(mergeOn(keeper));
+        assertThat(calls).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aKeeperThatGivesWrongBytesIsLeftForTheStore(int firstWrongReply) {
+        assertThat(mergeAsking(request -> {
+                    byte[] bytes = PieceExchange.answer(keeper, request);
+                    bytes[bytes.length / 2] ^= calls.get() >= firstWrongReply ? (byte) 1 : 0;
+                    return bytes;
+                }))
+                .isEqualTo(mergeOn(keeper));
+        assertThat(calls).hasValue(firstWrongReply);
+    }
+
+    @Test
+    void aPieceThatIsWrongInTheStoreTooIsReported() {
+        Slice slice = piece.list().getFirst().slice();
+        byte[] damaged = store.read(slice);
+        damaged[damaged.length / 2] ^= 1;
+        store.put(slice.location(), damaged);
+        assertThatThrownBy(() -> mergeAsking(request -> store.read(Smile.read(request, Slice.class))))
+                .isInstanceOf(DamagedObjectException.class)
+                .hasMessageContaining(slice.location());
+    }
+
+    @Test
+    void aWorkerThatReachesNoKeeperStopsTryingFurtherOnes() {
+        NodeContext cutOff = worker("merger", mergersStore, _ -> {
+            throw ErrorCode.UNAVAILABLE.error("No reply in time");
+        });
+        Slice slice = piece.list().getFirst().slice().slice(0, 100);
+        for (int i = 0; i < 500; i++) {
+            byte[] read =
+                    cutOff.pieces().merge(cutOff, Map.of(slice.location(), "keeper-" + i), from -> from.read(slice));
+            assertThat(read).isEqualTo(store.read(slice));
+        }
+        assertThat(calls).hasValue(8);
+    }
+
+    @Test
+    void aKeeperServesNothingButItsPieces() {
+        Slice kept = piece.list().getFirst().slice();
+        assertThat(List.of(
+                        new Slice("file", 0, 4),
+                        new Slice(kept.location(), -1, 4),
+                        new Slice(kept.location(), 0, -1),
+                        new Slice(kept.location(), 1, kept.length()),
+                        new Slice(kept.location(), Long.MAX_VALUE, Long.MAX_VALUE)))
+                .allSatisfy(slice -> assertThat(PieceExchange.answer(keeper, Smile.write(slice)))
+                        .isEmpty());
+    }
+
+    private List<Integer> mergeAsking(UnaryOperator<byte[]> peer) {
+        return mergeOn(worker("merger", mergersStore, peer));
+    }
+
+    /** The checksums of the merged shards. */
+    private List<Integer> mergeOn(NodeContext worker) {
+        List<Run> pieces = List.of(new Run(new long[] {0}, new int[] {ROWS}, piece.list()));
+        return MergePlan.ranges(pieces, MergePlan.cuts(Layout.HASH, pieces, 3)).stream()
+                .flatMap(range -> new MergeRange(Layout.HASH, range, List.of(piece.keeper()), List.of(), OUTPUT)
+                        .run(worker).list().stream())
+                .map(Shard::checksum)
+                .toList();
+    }
+
+    private NodeContext worker(String url, CountingStore itsStore, UnaryOperator<byte[]> peer) {
+        Transport transport = new Transport() {
+            @Override
+            public byte[] call(String server, byte[] message, Duration timeout) {
+                throw new AssertionError("A task called a server");
+            }
+
+            @Override
+            public byte[] askWorker(String worker, byte[] message, Duration timeout) {
+                calls.incrementAndGet();
+                return peer.apply(message);
+            }
+        };
+        ReadCache cache = new ReadCache(scheduler, 1 << 24);
+        return new NodeContext(scheduler, itsStore, cache, transport, new SimpleMeterRegistry(), Settings.DEFAULT)
+                .reachableAt(url);
+    }
+
+    private ParquetSource file() {
+        try (Upload upload = store.upload("file")) {
+            ParquetWriter writer = new ParquetWriter(INDEX.columns(), upload);
+            LongStream.range(0, ROWS).forEach(row -> writer.write(new Object[] {row}));
+            ParquetSource file = writer.finish("file");
+            upload.finish();
+            return file;
+        }
+    }
+}

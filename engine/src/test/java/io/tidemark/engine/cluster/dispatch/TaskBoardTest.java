@@ -1,0 +1,245 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.pace.StoreUse;
+import io.tidemark.engine.pace.Write;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TaskBoardTest {
+    private static final Task<?> TASK = new DeleteObjects(List.of());
+
+    private long now;
+    private long sequence;
+    private final TaskBoard board = new TaskBoard(
+            new Scheduler() {
+                private final Random random = new Random(1);
+
+                @Override
+                public long nowMillis() {
+                    return 0;
+                }
+
+                @Override
+                public long nanoTime() {
+                    return now;
+                }
+
+                @Override
+                public RandomGenerator random() {
+                    return random;
+                }
+
+                @Override
+                public <T> CompletableFuture<T> fork(Supplier<T> work) {
+                    return CompletableFuture.completedFuture(work.get());
+                }
+
+                @Override
+                public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+                    return future.isDone();
+                }
+            },
+            false);
+
+    @Test
+    void aSilentWorkersTaskGoesToAnother() {
+        CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
+        assertThat(poll("lost")).hasSize(1);
+        assertThat(poll("other")).isEmpty();
+        pass(Duration.ofSeconds(5));
+        finish("other", poll("other"));
+        assertThat(result.join().get(Integer.class)).isEqualTo(7);
+    }
+
+    @Test
+    void aBuildDoesNotTakeUpkeepsSlotsWhileTheTailIsOverlong() {
+        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
+        submit(Lane.BUILD, 20);
+        List<Message.Assignment> share = poll("worker");
+        assertThat(share).hasSize(2);
+
+        finish("worker", share);
+        pass(Duration.ofSeconds(3));
+        assertThat(poll("worker")).hasSize(10);
+    }
+
+    @Test
+    void upkeepDoesNotTakeABuildsSlotsBetweenItsPhases() {
+        submit(Lane.BUILD, 10);
+        pass(Duration.ZERO);
+        finish("worker", poll("worker"));
+        submit(Lane.UPKEEP, 10);
+        List<Message.Assignment> share = poll("worker");
+        assertThat(share).hasSize(2);
+
+        finish("worker", share);
+        pass(Duration.ofSeconds(6));
+        assertThat(poll("worker")).hasSize(8);
+    }
+
+    @Test
+    void briefTasksGoAheadOfALongRound() {
+        submit(Lane.UPKEEP, 30);
+        CompletableFuture<Result> brief = board.submit(TASK, new TaskGroup(Lane.UPKEEP, true));
+        finish("worker", poll("worker"));
+        assertThat(brief).isDone();
+    }
+
+    @Test
+    void aTaskWhoseCopyIsSlowTooRunsAThirdTimeAndNoMore() {
+        submit(Lane.BUILD, 1);
+        Map<String, Set<Long>> running = new TreeMap<>(
+                Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
+        List<Long> copiesByMinute = new ArrayList<>();
+        for (int second = 1; second <= 240; second++) {
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of(), null))
+                    .tasks()
+                    .forEach(task -> ids.add(task.id())));
+            pass(Duration.ofSeconds(1));
+            if (second % 60 == 30) {
+                copiesByMinute.add(
+                        running.values().stream().mapToLong(Set::size).sum());
+            }
+        }
+        assertThat(copiesByMinute).containsExactly(1L, 2L, 3L, 3L);
+    }
+
+    @Test
+    void aFewTasksAreSpreadOverTheWorkers() {
+        poll("a");
+        poll("b");
+        submit(Lane.BUILD, 6);
+        assertThat(poll("a")).hasSize(3);
+        assertThat(poll("b")).hasSize(3);
+    }
+
+    @Test
+    void theTimeForWhichThePaceHoldsATaskDoesNotMakeItSlow() {
+        submit(Lane.BUILD, 1);
+        Set<Long> running = Set.of(poll("busy").getFirst().id());
+        assertThat(secondsUntilCopied(running, 0.5)).isBetween(118, 123);
+    }
+
+    @Test
+    void theLastTaskOfAGroupIsCopiedSooner() {
+        TaskGroup group = submit(Lane.BUILD, 8);
+        board.seal(group);
+        List<Message.Assignment> all = poll("busy");
+        pass(Duration.ofSeconds(4));
+        finish("busy", all.subList(1, 8));
+        assertThat(secondsUntilCopied(Set.of(all.getFirst().id()), 0)).isEqualTo(2);
+    }
+
+    @Test
+    void tasksStandStillFromAPartsBeginningUntilItsCommitHasEnded() {
+        Set<Long> running = oneTaskOn("worker");
+        assertThat(standstill("worker", running)).isZero();
+        board.partBegins();
+        board.partBegins();
+        pass(Duration.ofMillis(30));
+        assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
+        assertThat(standstill("idle", Set.of())).isZero();
+        assertThat(board.committing(2, () -> standstill("worker", running))).isEqualTo(Duration.ofMillis(100));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    @Test
+    void neitherAFailedCommitNorAPartWithNoCommitKeepsTasksWaiting() {
+        Set<Long> running = oneTaskOn("worker");
+        assertThatThrownBy(() -> board.committing(0, () -> {
+                    throw new IllegalStateException();
+                }))
+                .isInstanceOf(IllegalStateException.class);
+        assertThat(standstill("worker", running)).isZero();
+        board.partBegins();
+        pass(Duration.ofMillis(100));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    @Test
+    void writesThatLeaveNoGapsStopTasksOnlyAtFirst() {
+        Set<Long> running = oneTaskOn("worker");
+        int stopped = 0;
+        for (int write = 0; write < 1000; write++) {
+            board.partBegins();
+            stopped += standstill("worker", running).isZero() ? 0 : 1;
+            pass(Duration.ofMillis(50));
+        }
+        assertThat(stopped).isBetween(20, 60);
+    }
+
+    @Test
+    void tasksDoNotStandStillApartFromIngestOrWhileTheTailIsOverlong() {
+        Set<Long> running = oneTaskOn("worker");
+        board.partBegins();
+        assertThat(standstill("worker", running, new StoreUse(0, false, true))).isZero();
+        assertThat(standstill("worker", running)).isPositive();
+        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
+        assertThat(standstill("worker", running)).isZero();
+    }
+
+    private Set<Long> oneTaskOn(String worker) {
+        submit(Lane.BUILD, 1);
+        return Set.of(poll(worker).getFirst().id());
+    }
+
+    private Duration standstill(String worker, Set<Long> running) {
+        return standstill(worker, running, new StoreUse(0, true, false));
+    }
+
+    private Duration standstill(String worker, Set<Long> running, StoreUse use) {
+        return Duration.ofNanos(
+                board.poll(new Message.Poll(worker, sequence++, 10, running, Map.of(Lane.BUILD, use), null))
+                        .standstillNanos());
+    }
+
+    private int secondsUntilCopied(Set<Long> running, double heldShare) {
+        int seconds = 0;
+        for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
+            board.poll(new Message.Poll(
+                    "busy", sequence++, 10, running, Map.of(Lane.BUILD, new StoreUse(heldShare, true, false)), null));
+            pass(Duration.ofSeconds(1));
+        }
+        return seconds;
+    }
+
+    private TaskGroup submit(Lane lane, int tasks) {
+        TaskGroup group = new TaskGroup(lane);
+        IntStream.range(0, tasks).forEach(i -> board.submit(TASK, group));
+        return group;
+    }
+
+    private List<Message.Assignment> poll(String worker) {
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of(), null))
+                .tasks();
+    }
+
+    private void finish(String worker, List<Message.Assignment> tasks) {
+        tasks.forEach(task -> board.report(new Message.Report(worker, task.id(), Result.of(() -> 7))));
+    }
+
+    private void pass(Duration time) {
+        now += time.toNanos();
+        board.review();
+    }
+}

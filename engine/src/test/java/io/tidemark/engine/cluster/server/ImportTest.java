@@ -1,0 +1,90 @@
+package io.tidemark.engine.cluster.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.Retention;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ImportTest {
+    private static final String FOLDER = "file:///lake/";
+    private static final Schema SCHEMA = Schemas.create(List.of(new ColumnDefinition("id", "long", true)), List.of());
+
+    private final ObjectStore store = new MemoryStore();
+    private final Set<Thread> footerReaders = ConcurrentHashMap.newKeySet();
+
+    /** Hundreds of threads that never wait would starve the server's pings. */
+    @Test
+    void fewThreadsReadTheFootersInAFolder() {
+        List<String> files = IntStream.range(0, 300).mapToObj(this::writeFile).toList();
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Server server = new Server(
+                        context(scheduler), "only", new ImportPolicy(List.of(URI.create(FOLDER)), List.of()))) {
+            server.start();
+            server.createTable(new TableDefinition("t", SCHEMA, Retention.DEFAULT));
+
+            server.execute("t", new Commit("import", List.of(), files, false));
+
+            assertThat(server.table("t").files().live().rows()).isEqualTo(files.size());
+            assertThat(footerReaders).hasSizeBetween(2, 8);
+        }
+    }
+
+    private String writeFile(int number) {
+        String location = FOLDER + number + ".parquet";
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
+        writer.write(new Object[] {(long) number});
+        writer.finish(location);
+        store.put(location, bytes.toByteArray());
+        return location;
+    }
+
+    private NodeContext context(SystemScheduler scheduler) {
+        ObjectStore watched = new ForwardingStore(store) {
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                if (slice.location().startsWith(FOLDER)) {
+                    footerReaders.add(Thread.currentThread());
+                    // Keeps this thread busy while the others start.
+                    scheduler.sleep(Duration.ofMillis(5));
+                }
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        Transport none = (url, message, timeout) -> {
+            throw ErrorCode.UNAVAILABLE.error(url + " is down");
+        };
+        return new NodeContext(
+                scheduler,
+                watched,
+                new ReadCache(scheduler, 1 << 24),
+                none,
+                new SimpleMeterRegistry(),
+                Settings.DEFAULT);
+    }
+}

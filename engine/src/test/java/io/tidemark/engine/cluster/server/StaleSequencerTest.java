@@ -1,0 +1,134 @@
+package io.tidemark.engine.cluster.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.command.AddColumn;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.log.Sequencer;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A sequencer's own state is not the log's end, so an error that rests on it is confirmed before the user hears it. */
+class StaleSequencerTest {
+    private static final String URL = "server";
+    private static final String FILE = "s3://lake/wider.parquet";
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final AtomicBoolean slowLogReply = new AtomicBoolean();
+    private final CompletableFuture<Void> fileInspected = new CompletableFuture<>();
+    private final Server server =
+            new Server(context(), URL, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
+    private final Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
+    private final TableState table = startWithTable();
+    private final Timeline follower = new Timeline(new TableLog(store, table.id()), scheduler);
+
+    private TableState startWithTable() {
+        server.start();
+        return server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+        scheduler.close();
+    }
+
+    @Test
+    void whatASuccessorCleanedUpIsNoDamage() {
+        AtomicInteger tries = new AtomicInteger();
+        Command overtaken = leader -> {
+            if (tries.incrementAndGet() > 1) {
+                return leader.term().state().instant();
+            }
+            Sequencer.takeOver(follower, scheduler, follower.fresh(), URL).close();
+            throw new MissingObjectException("keys");
+        };
+        assertThat(server.execute(table, overtaken)).isGreaterThan(table.instant());
+        assertThat(tries).hasValue(2);
+    }
+
+    @Test
+    void aFileMayHaveAColumnThatOnlyFollowersShowSoFar() {
+        ColumnDefinition added = new ColumnDefinition("tag", "string", false);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter file = new ParquetWriter(Schemas.withColumn(schema, added).columns(), bytes);
+        file.write(new Object[] {1L, "a"});
+        file.finish(FILE);
+        store.put(FILE, bytes.toByteArray());
+        server.execute(table, leader -> leader.term().confirmedState().instant());
+
+        slowLogReply.set(true);
+        CompletableFuture<Long> column = scheduler.fork(() -> server.execute(table, new AddColumn(added)));
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> follower.fresh().state().schema().columns().size() == 2);
+        long commit = server.execute(table, new Commit("r", List.of(), List.of(FILE), false));
+        assertThat(commit).isGreaterThan(scheduler.await(column));
+    }
+
+    @Test
+    void aColumnThatIsAddedTwiceAtOnceIsNotRefused() {
+        AddColumn add = new AddColumn(new ColumnDefinition("tag", "string", false));
+        List<Long> instants = scheduler.map(Collections.nCopies(16, add), 16, each -> server.execute(table, each));
+        assertThat(instants).hasSize(16);
+        assertThat(server.table("t").schema().columns()).hasSize(2);
+    }
+
+    private NodeContext context() {
+        ObjectStore slow = new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                boolean won = super.putIfAbsent(location, bytes);
+                if (location.contains("/slots/") && slowLogReply.get()) {
+                    scheduler.await(fileInspected);
+                }
+                return won;
+            }
+
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                if (location.equals(FILE)) {
+                    fileInspected.complete(null);
+                }
+                return super.stat(location);
+            }
+        };
+        Transport alone = (url, message, timeout) -> {
+            throw ErrorCode.UNAVAILABLE.error("There is no other node");
+        };
+        return new NodeContext(
+                scheduler, slow, new ReadCache(scheduler, 1 << 20), alone, new SimpleMeterRegistry(), Settings.DEFAULT);
+    }
+}

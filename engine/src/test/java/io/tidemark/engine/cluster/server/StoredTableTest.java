@@ -1,0 +1,247 @@
+package io.tidemark.engine.cluster.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Retention;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
+class StoredTableTest {
+    private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
+    private static final String NEWEST = "format-3";
+    private static final String FACTS = "facts.properties";
+    private static final String TABLE = "parcels";
+    private static final String URL = "server";
+    private static final int STEPS = 6;
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final NodeContext node = new NodeContext(
+            scheduler,
+            store,
+            new ReadCache(scheduler, 1 << 24),
+            (url, message, timeout) -> this.server.handle(message),
+            new SimpleMeterRegistry(),
+            Settings.DEFAULT.with(Map.of("pack_parts", "2")));
+    private final Server server = new Server(node, URL, new ImportPolicy(List.of(), List.of()));
+    private final Worker worker = new Worker(node, "worker", 2);
+
+    @BeforeAll
+    static void regenerateOnRequest() throws IOException {
+        if (Boolean.getBoolean("tidemark.regenerate")) {
+            StoredTableTest maker = new StoredTableTest();
+            maker.save(maker.make());
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        worker.close();
+        server.close();
+        scheduler.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", "format-2", NEWEST})
+    void opensFromItsCheckpoint(String format) throws IOException {
+        readAndWrite(load(format, location -> true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2", NEWEST})
+    void opensFromItsLogAlone(String format) throws IOException {
+        readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
+    }
+
+    private void readAndWrite(Properties facts) {
+        start();
+        for (int step = 0; step < STEPS; step++) {
+            assertAnswers(step, Long.parseLong(facts.getProperty("instant" + step)));
+        }
+        assertThat(commit("step0", facts.getProperty("part"))).isEqualTo(Long.parseLong(facts.getProperty("instant0")));
+
+        assertAnswers(STEPS, commit("late", facts.getProperty("part")));
+        server.execute(TABLE, new Compact(true));
+        server.execute(TABLE, new Clean(0L, true));
+        assertAnswers(STEPS, server.table(TABLE).instant());
+    }
+
+    private void assertAnswers(int step, long instant) {
+        Map<Long, Object[]> expected = new TreeMap<>();
+        for (int earlier = 0; earlier <= step; earlier++) {
+            for (long id : ids(earlier)) {
+                expected.put(id, deletes(earlier) ? null : row(id, earlier));
+            }
+        }
+        List<Object[]> live =
+                expected.values().stream().filter(Objects::nonNull).toList();
+        TableReader reader = server.reader(TABLE);
+        ReadOptions at = ReadOptions.LATEST.withAt(instant);
+        Condition everyId = new Condition.In(
+                expected.keySet().stream().map(id -> new Object[] {id}).toList());
+
+        assertThat(rowsOf(reader.scan(at), false)).containsExactlyElementsOf(live);
+        assertThat(rowsOf(reader.lookup("id", columns -> everyId, at), true)).containsExactlyElementsOf(live);
+        assertThat(rowsOf(reader.lookup("postcode", columns -> Condition.equalTo("P1"), at), true))
+                .isNotEmpty()
+                .containsExactlyElementsOf(
+                        live.stream().filter(row -> "P1".equals(row[1])).toList());
+    }
+
+    private static List<Object[]> rowsOf(Answer answer, boolean byIndex) {
+        List<Object[]> rows = new ArrayList<>();
+        try (answer) {
+            answer.forEachRemaining(rows::add);
+            // Reading the files in place of an unreadable run would give the right rows too.
+            assertThat(byIndex ? answer.stats().filesScanned() : 0).isZero();
+        }
+        rows.sort(Comparator.comparing(row -> (Long) row[0]));
+        return rows;
+    }
+
+    private static List<Long> ids(int step) {
+        return LongStream.range(0, 60 + step)
+                .filter(id -> id % (step + 1) == 0)
+                .boxed()
+                .toList();
+    }
+
+    private static boolean deletes(int step) {
+        return step == 2 || step == 4;
+    }
+
+    private static Object[] row(long id, int step) {
+        return new Object[] {
+            id,
+            id % 10 == 9 ? null : "P" + (id + step) % 3,
+            BigDecimal.valueOf(id * step, 2),
+            Instant.ofEpochSecond(id, 1000 * step),
+            List.of(step, -1)
+        };
+    }
+
+    /** Builds the indexes after step 1 and compacts after step 3, so that the last steps are still unsettled. */
+    private Properties make() {
+        start();
+        long century = Duration.ofDays(36_500).toSeconds();
+        List<ColumnDefinition> columns = Stream.of(
+                        "id long", "postcode string", "price decimal(9,2)", "seen timestamptz", "hops list<int>")
+                .map(text -> new ColumnDefinition(text.split(" ")[0], text.split(" ")[1], false))
+                .toList();
+        server.createTable(new TableDefinition(
+                TABLE, Schemas.create(columns, List.of("id")), new Retention(century, century, century)));
+        Properties facts = new Properties();
+        for (int step = 0; step < STEPS; step++) {
+            facts.setProperty("instant" + step, Long.toString(commit("step" + step, upload(step))));
+            if (step == 1) {
+                List.of("id", "postcode").forEach(this::build);
+            } else if (step == 3) {
+                server.execute(TABLE, new Compact(true));
+            }
+        }
+        // This changes no row, and makes the pack before it a full one.
+        commit("again", upload(STEPS - 1));
+        await().until(() -> !server.table(TABLE).tail().packs().isEmpty());
+        facts.setProperty("part", upload(STEPS));
+        TableLog log = new TableLog(store, server.table(TABLE).id());
+        log.writeCheckpoint(new Timeline(log, scheduler).fresh());
+        stop();
+        return facts;
+    }
+
+    private void build(String column) {
+        server.execute(TABLE, new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0)));
+        await().until(() -> server.table(TABLE).index(column).ready());
+    }
+
+    private String upload(int step) {
+        Iterator<Object[]> rows = ids(step).stream()
+                .map(id -> deletes(step) ? new Object[] {id} : row(id, step))
+                .iterator();
+        return new PartWriter(store, scheduler)
+                .write(server.table(TABLE).spec(), deletes(step) ? PartKind.DELETES : PartKind.ROWS, rows);
+    }
+
+    private long commit(String requestId, String part) {
+        return server.execute(TABLE, new Commit(requestId, List.of(part), List.of(), true));
+    }
+
+    private void start() {
+        server.start();
+        worker.start();
+    }
+
+    private void save(Properties facts) throws IOException {
+        try (FolderStore folder = new FolderStore(FOLDERS.resolve(NEWEST))) {
+            folder.delete(folder.list("", Integer.MAX_VALUE).stream()
+                    .map(ObjectInfo::location)
+                    .toList());
+            store.list("", Integer.MAX_VALUE)
+                    .forEach(object -> folder.put(object.location(), store.get(object.location())));
+        }
+        try (OutputStream file = Files.newOutputStream(FOLDERS.resolve(NEWEST).resolve(FACTS))) {
+            facts.store(file, "The instant of each step, and a part that was uploaded but not committed");
+        }
+    }
+
+    private Properties load(String format, Predicate<String> wanted) throws IOException {
+        try (FolderStore folder = new FolderStore(FOLDERS.resolve(format))) {
+            folder.list("", Integer.MAX_VALUE).stream()
+                    .map(ObjectInfo::location)
+                    .filter(wanted)
+                    .forEach(location -> store.put(location, folder.get(location)));
+        }
+        Properties facts = new Properties();
+        facts.load(new ByteArrayInputStream(store.get(FACTS)));
+        return facts;
+    }
+}

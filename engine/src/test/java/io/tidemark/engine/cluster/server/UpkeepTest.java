@@ -1,0 +1,412 @@
+package io.tidemark.engine.cluster.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.verify.TakeSurvey;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.TailPack;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What settling, compaction and cleanup read, and what of their work outlasts a sequencer. */
+class UpkeepTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int ROWS_PER_COMMIT = 100;
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final Map<String, Server> reachable = new ConcurrentHashMap<>();
+    private final List<Worker> workers = new ArrayList<>();
+    private final Queue<String> reads = new ConcurrentLinkedQueue<>();
+    private final Queue<Slice> readStarts = new ConcurrentLinkedQueue<>();
+    private final Map<String, CompletableFuture<?>> heldBack = new ConcurrentHashMap<>();
+    private final Map<Long, Long> model = new HashMap<>();
+    private final AtomicInteger surveys = new AtomicInteger();
+    private final Random random = new Random(1);
+    private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
+    /** Each file is a task of its own, and no round begins by itself. */
+    private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
+
+    @AfterEach
+    void stop() {
+        workers.forEach(Worker::close);
+        reachable.values().forEach(Server::close);
+        scheduler.close();
+    }
+
+    @Test
+    void manyWorkersReadEachObjectOfACommitOnce() {
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(4);
+
+        server.execute("t", new Compact(false));
+
+        String uploads = server.table("t").paths().uploads();
+        assertThat(reads.stream().filter(location -> location.startsWith(uploads)))
+                .hasSize(2 * 40)
+                .doesNotHaveDuplicates();
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void theFirstMergeOfCommitsRunsReadsNoneOfThemAgain() {
+        Server server = startWithTwoIndexes();
+
+        for (int i = 0; i < 7; i++) {
+            write(server);
+        }
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").indexes().values().stream()
+                        .allMatch(index -> index.coverage().runs().size() == 1));
+
+        assertThat(reads).noneMatch(location -> location.endsWith(".part"));
+        model.forEach((id, version) -> {
+            try (Answer answer =
+                    server.reader("t").lookup("version", _ -> Condition.equalTo(version), ReadOptions.LATEST)) {
+                assertThat(answer.next()).containsExactly(id, version);
+                assertThat(answer.stats().filesScanned()).isZero();
+            }
+        });
+    }
+
+    @Test
+    void mergesInALongQueueKeepNoEntriesInTheServersMemory() {
+        Server server = startWithTwoIndexes();
+        reportsMayPass = new CompletableFuture<>();
+        while (server.board().queued(Lane.QUICK) < 16) {
+            write(server);
+            scheduler.sleep(Duration.ofMillis(20));
+        }
+        reads.clear();
+
+        reportsMayPass.complete(true);
+
+        await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
+        assertThat(reads).anyMatch(location -> location.endsWith(".part"));
+    }
+
+    @Test
+    void mergesDoNotPileUpWhileThereIsNoWorker() {
+        Server server = startWithTwoIndexes();
+        workers.forEach(Worker::close);
+        await().atMost(PATIENCE).until(() -> server.board().slots() == 0);
+        for (int i = 0; i < 16; i++) {
+            write(server);
+        }
+        await().during(Duration.ofSeconds(1))
+                .atMost(Duration.ofSeconds(10))
+                .until(() -> server.table("t").pins().isEmpty());
+
+        startWorkers(1);
+
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").index("id").coverage().runs().size() == 1);
+    }
+
+    @Test
+    void aFollowerGetsNewCommitsHashesFromTheSequencerOrElseFromTheStore() {
+        Server first = startWithCommits(1, Retention.DEFAULT);
+        Server second = startServer("second");
+        Slice keys = keysOf(first, first.table("t").tail().commits().lastKey());
+        assertThat(scan(second)).isEqualTo(model);
+        assertThat(readStarts).doesNotContain(keys.slice(0, 0));
+
+        keys = keysOf(first, write(first));
+        reachable.remove("first").close();
+        assertThat(scan(second)).isEqualTo(model);
+        assertThat(readStarts).contains(keys.slice(0, 0));
+    }
+
+    private static Slice keysOf(Server server, long instant) {
+        return server.table("t")
+                .tail()
+                .commits()
+                .get(instant)
+                .parts()
+                .getFirst()
+                .slice();
+    }
+
+    @Test
+    void aStartingServerReadsPacksInPlaceOfCommits() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
+        TableState state = server.table("t");
+        reads.clear();
+
+        assertThat(scan(startServer("second"))).isEqualTo(model);
+
+        assertThat(reads)
+                .containsOnlyOnceElementsOf(state.tail().packs().values().stream()
+                        .map(TailPack::location)
+                        .toList());
+    }
+
+    @Test
+    void aLostPackCostsNoRow() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(40, Retention.DEFAULT);
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
+        store.delete(
+                List.of(server.table("t").tail().packs().firstEntry().getValue().location()));
+
+        assertThat(scan(server)).isEqualTo(model);
+        server.execute("t", new Compact(false));
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void packingGoesOnPastADamagedKeySet() {
+        settings = settings.with(Map.of("pack_parts", "16"));
+        Server server = startWithCommits(20, Retention.DEFAULT);
+        long firstCommit = server.table("t").tail().commits().firstKey();
+        String lost = keysOf(server, firstCommit).location();
+        letUpkeepFailOn(server, lost);
+
+        for (int i = 0; i < 16; i++) {
+            write(server);
+        }
+        await().atMost(PATIENCE).until(() -> !server.table("t").tail().packs().isEmpty());
+
+        assertThat(reads).doesNotContain(lost);
+    }
+
+    @Test
+    void aSmallTableIsVerifiedOnTheWorkersWhileItsTailIsLong() {
+        Server server = startWithCommits(4, Retention.DEFAULT);
+        startWorkers(1);
+        server.execute("t", new CreateIndex(new IndexPlanned("plan", "by_version", List.of("version"), null, 0)));
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").index("by_version").ready());
+
+        server.reader("t").verify("by_version", null);
+        assertThat(surveys).hasPositiveValue();
+
+        server.execute("t", new Compact(false));
+        surveys.set(0);
+        server.reader("t").verify("by_version", null);
+        assertThat(surveys).hasValue(0);
+    }
+
+    @Test
+    void aSuccessorSettlesOnlyTheFilesThatWereLeft() {
+        settings = settings.with(Map.of("settle_keys", String.valueOf(8 * ROWS_PER_COMMIT), "file_rows", "100"));
+        Server first = startWithCommits(8, Retention.DEFAULT);
+        List<DataFile> files = first.table("t").retainedFiles().toList();
+        CompletableFuture<?> release = new CompletableFuture<>();
+        heldBack.put(files.getLast().source().location(), release);
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> first.table("t").file(files.get(6).id()).settledThrough()
+                        >= files.getLast().addedAt());
+        write(first);
+        assertThat(first.table("t").tail().inRound()).isTrue();
+
+        reachable.remove("first").close();
+        reads.clear();
+        release.complete(null);
+        Server second = startServer("second");
+        await().atMost(PATIENCE).until(() -> !second.table("t").tail().inRound());
+
+        assertThat(second.table("t").tail().commits()).hasSize(1);
+        assertThat(reads)
+                .doesNotContainAnyElementsOf(files.subList(0, 7).stream()
+                        .map(file -> file.source().location())
+                        .toList());
+        assertThat(scan(second)).isEqualTo(model);
+    }
+
+    @Test
+    void theHorizonMovesWhileDeletingWaitsForAPin() {
+        settings = settings.with(Map.of("clean_millis", "100"));
+        Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
+        startWorkers(1);
+        long pin = server.execute("t", new ReadPin.Take());
+        server.execute("t", new Compact(true));
+
+        for (int i = 0; i < 3; i++) {
+            long instant = write(server);
+            await().atMost(PATIENCE).until(() -> server.table("t").horizon() >= instant);
+        }
+
+        assertThat(server.table("t").pins()).containsKey(pin);
+    }
+
+    @Test
+    void aSuccessorDeletesWhatItInheritsWhileARequestedRoundWaitsForAPin() {
+        settings = settings.with(Map.of("clean_millis", "30000"));
+        Server first = startWithCommits(1, Retention.DEFAULT);
+        TableState state = first.table("t");
+        reachable.remove("first").close();
+        String orphan = state.paths().workPrefix(state.instant()) + "orphan.run";
+        store.put(orphan, new byte[1]);
+
+        Server second = startServer("second");
+        long pin = second.execute("t", new ReadPin.Take());
+        scheduler.start(() -> second.execute("t", new Clean(null, false)));
+        startWorkers(1);
+
+        await().atMost(PATIENCE).until(() -> store.stat(orphan).isEmpty());
+        assertThat(second.table("t").pins()).containsKey(pin);
+    }
+
+    @Test
+    void aRoundThatMeetsADamagedFileWaitsUntilItIsDueAgain() {
+        settings = settings.with(Map.of(
+                "settle_keys", String.valueOf(4 * ROWS_PER_COMMIT), "pack_parts", "1000", "clean_millis", "100"));
+        Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
+        String lost =
+                server.table("t").retainedFiles().toList().getLast().source().location();
+        letUpkeepFailOn(server, lost);
+
+        // The horizon moves on the same tick as rounds begin.
+        for (int i = 0; i < 3; i++) {
+            long instant = write(server);
+            await().atMost(PATIENCE).until(() -> server.table("t").horizon() >= instant);
+        }
+
+        assertThat(reads).doesNotContain(lost);
+    }
+
+    private Server startWithTwoIndexes() {
+        settings = settings.with(Map.of("task_rows", "10000"));
+        Server server = startWithCommits(1, Retention.DEFAULT);
+        List<String> columns = List.of("id", "version");
+        columns.forEach(column ->
+                server.execute("t", new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0))));
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+        await().atMost(PATIENCE).until(() -> server.table("t").index("version").ready());
+        reads.clear();
+        return server;
+    }
+
+    private Server startWithCommits(int commits, Retention retention) {
+        Server server = startServer("first");
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("version", "long", true));
+        server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), retention));
+        for (int i = 0; i < commits; i++) {
+            write(server);
+        }
+        reads.clear();
+        return server;
+    }
+
+    private long write(Server server) {
+        List<Object[]> rows = Stream.generate(() -> new Object[] {random.nextLong(3000), random.nextLong()})
+                .limit(ROWS_PER_COMMIT)
+                .toList();
+        String part = new PartWriter(store, scheduler).write(server.table("t").spec(), PartKind.ROWS, rows.iterator());
+        rows.forEach(row -> model.put((Long) row[0], (Long) row[1]));
+        return server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true));
+    }
+
+    private static Map<Long, Long> scan(Server server) {
+        Map<Long, Long> rows = new HashMap<>();
+        try (Answer answer = server.reader("t").scan(ReadOptions.LATEST)) {
+            answer.forEachRemaining(
+                    row -> assertThat(rows.put((Long) row[0], (Long) row[1])).isNull());
+        }
+        return rows;
+    }
+
+    private Server startServer(String url) {
+        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()));
+        reachable.put(url, server);
+        server.start();
+        return server;
+    }
+
+    private void startWorkers(int count) {
+        for (int i = 0; i < count; i++) {
+            workers.add(new Worker(context(), "worker", 1));
+            workers.getLast().start();
+        }
+    }
+
+    private NodeContext context() {
+        Transport direct = (url, message, timeout) -> {
+            if (Smile.read(message, Message.class) instanceof Message.Report) {
+                scheduler.await(reportsMayPass);
+            }
+            byte[] reply = Optional.ofNullable(reachable.get(url))
+                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
+                    .handle(message);
+            if (new String(reply, StandardCharsets.ISO_8859_1).contains(TakeSurvey.class.getSimpleName())) {
+                surveys.incrementAndGet();
+            }
+            return reply;
+        };
+        ObjectStore watched = new ForwardingStore(store) {
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                reads.add(slice.location());
+                readStarts.add(slice.slice(0, 0));
+                Optional.ofNullable(heldBack.get(slice.location())).ifPresent(scheduler::await);
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        return new NodeContext(
+                scheduler, watched, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), settings);
+    }
+
+    /** Deletes the object, starts a worker, and returns with no reads recorded once a job has missed it and ended. */
+    private void letUpkeepFailOn(Server server, String lost) {
+        store.delete(List.of(lost));
+        startWorkers(1);
+        await().atMost(PATIENCE)
+                .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
+        reads.clear();
+    }
+}

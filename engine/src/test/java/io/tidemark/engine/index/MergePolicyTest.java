@@ -1,0 +1,49 @@
+package io.tidemark.engine.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.state.StoredRun;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MergePolicyTest {
+    private final MergePolicy policy = new MergePolicy(1 << 18);
+    private final List<StoredRun> runs = new ArrayList<>();
+    private long nextId;
+    private long rewrittenRows;
+
+    @Test
+    void runsGrowByLessThanHalfFrom5000CommitsTo140000() {
+        add(2_000_000_000);
+        commit(2_500);
+        double early = commit(5_000);
+        commit(112_500);
+        double late = commit(20_000);
+
+        assertThat(late / early).isLessThan(1.5);
+        assertThat(rewrittenRows / (140_000 * 9_000.0)).isLessThan(12);
+    }
+
+    /** Returns the mean number of runs meanwhile. */
+    private double commit(int commits) {
+        long sum = 0;
+        for (int i = 0; i < commits; i++) {
+            add(9_000);
+            for (List<StoredRun> group : policy.choose(runs)) {
+                long rows =
+                        group.stream().mapToLong(stored -> stored.run().rows()).sum();
+                runs.removeAll(group);
+                rewrittenRows += rows;
+                add(rows);
+            }
+            sum += runs.size();
+        }
+        return (double) sum / commits;
+    }
+
+    private void add(long rows) {
+        runs.add(new StoredRun(nextId, new Run(new long[] {nextId++}, new int[] {(int) rows}, List.of()), 0));
+    }
+}
