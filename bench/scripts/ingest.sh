@@ -13,14 +13,12 @@ export TIDEMARK_JAVA_OPTS=${TIDEMARK_JAVA_OPTS:--Xms6g -Xmx6g -XX:+AlwaysPreTouc
 # MinIO keeps deleted objects for five minutes, and dropped indexes would fill its memory.
 export MINIO_API_DELETE_CLEANUP_INTERVAL=20s
 
-# The first round of upkeep begins within the warm-up, so idle windows have their share of it too.
 # The lookups after each build are few and short, since long ones would disturb the writes around them.
-flags=(--seed "${SEED:-31}" --rate "$rate" --together --warm-seconds 45 --idle-seconds 32 --min-commits "${MIN_COMMITS:-2000}"
-  --checks 20 --limit 100 --server-heap-mib 4000 --server-jvm=-Xms4000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 5000)
+flags=(--seed "${SEED:-31}" --rate "$rate" --limit 100
+  --server-heap-mib 4000 --server-jvm=-Xms4000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 5000)
 
 case $table/$store in
-  narrow/folder) flags+=(--rows 300000000) ;;
-  narrow/minio) flags+=(--rows 100000000) ;;
+  narrow/*) flags+=(--rows 60000000) ;;
   # Full commits of wide rows would come to 150 GB before there were enough of them for a p99.
   wide/*) flags+=(--table wide --rows 1500000 --rows-per-commit 300) ;;
   *) echo "Unknown table '$table' or store '$store'" >&2 && exit 2 ;;
@@ -41,4 +39,4 @@ else
   flags+=(--dir "$memory" --data "$memory/data" --minio --minio-cpus "$minio")
 fi
 
-exec taskset -c "$writers" "$tidemark" bench build "${flags[@]}" --cpus "$nodes" "$@"
+exec taskset -c "$writers" "$tidemark" bench rise "${flags[@]}" --cpus "$nodes" "$@"

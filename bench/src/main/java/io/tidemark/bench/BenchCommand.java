@@ -10,6 +10,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             GenerateCommand.class,
             BuildCommand.class,
+            RiseCommand.class,
+            AnalystCommand.class,
             LookupCommand.class,
             SoakCommand.class,
             HotKeyCommand.class,

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "build",
-        description = "Times index builds, and commit latency in alternating idle and build windows.",
+        description = "Times index builds, and the commits before, during and after them.",
         footer = "%nExample: tidemark bench build --quiet --rows 300000000 --cpus 0-7 --data /var/tmp/shipments")
 final class BuildCommand extends ScenarioCommand {
     @Option(names = "--index", split = ",", description = "key, sorted_key, postcode or status. Default: key,postcode.")

@@ -49,6 +49,26 @@ class BenchCommandTest {
         assertThat(report.at("/checked/rows").asInt()).isPositive();
     }
 
+    @Test
+    void riseIsNotMetByARunThatIsTooShort() throws IOException {
+        JsonNode report =
+                run("rise --warm-seconds 0 --window-seconds 1 --min-cycles 2 --min-commits 1 --dir " + dir + SMALL);
+
+        assertThat(report.at("/write_ms/rise/cycles").asInt()).isGreaterThanOrEqualTo(2);
+        assertThat(report.at("/write_ms/rise/verdict").asText()).isEqualTo("too_short");
+        assertThat(report.at("/write_ms/treated/count").asInt()).isPositive();
+    }
+
+    @Test
+    void analystMakesEveryKindOfRead() throws IOException {
+        JsonNode report = run("analyst --reads lookups,plans,scans,stalled --warm-seconds 0 --window-seconds 1"
+                + " --cycles 1 --dir " + dir + SMALL);
+
+        assertThat(report.at("/reads"))
+                .hasSize(4)
+                .allMatch(read -> read.at("/read_ms/count").asInt() > 0);
+    }
+
     private static JsonNode run(String arguments) throws IOException {
         StringWriter out = new StringWriter();
         int exitCode = new CommandLine(new BenchCommand())

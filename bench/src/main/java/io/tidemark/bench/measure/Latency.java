@@ -11,6 +11,11 @@ public record Latency(int count, double p50, double p90, double p99, double max)
                 percentile(sortedNanos, 1));
     }
 
+    /** Zero if either has no sample. */
+    public double p99RisePercentOver(Latency before) {
+        return Rise.percent(before.p99, p99);
+    }
+
     private static double percentile(long[] sortedNanos, double share) {
         return sortedNanos.length == 0 ? 0 : sortedNanos[(int) Math.ceil(share * sortedNanos.length) - 1] / 1e6;
     }

@@ -18,12 +18,17 @@ public final class Samples {
         }
     }
 
-    public synchronized Latency within(List<Window> windows) {
-        return Latency.of(IntStream.range(0, starts.size())
+    public Latency within(List<Window> windows) {
+        return Latency.of(durations(windows));
+    }
+
+    /** In rising order, of what began in the windows. */
+    synchronized long[] durations(List<Window> windows) {
+        return IntStream.range(0, starts.size())
                 .filter(i -> windows.stream().anyMatch(window -> window.contains(starts.get(i))))
                 .mapToLong(durations::get)
                 .sorted()
-                .toArray());
+                .toArray();
     }
 
     /** Each sample as its start in seconds after the origin, and its length in milliseconds. */

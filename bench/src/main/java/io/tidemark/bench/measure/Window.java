@@ -1,9 +1,18 @@
 package io.tidemark.bench.measure;
 
+import java.time.Duration;
+import java.util.List;
+
 /** A span of {@link System#nanoTime}. */
 public record Window(long fromNanos, long toNanos) {
     public static Window since(long fromNanos) {
         return new Window(fromNanos, System.nanoTime());
+    }
+
+    public static Duration lengthOf(List<Window> windows) {
+        return Duration.ofNanos(windows.stream()
+                .mapToLong(window -> window.toNanos - window.fromNanos)
+                .sum());
     }
 
     public boolean contains(long nanos) {

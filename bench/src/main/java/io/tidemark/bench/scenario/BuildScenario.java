@@ -1,6 +1,5 @@
 package io.tidemark.bench.scenario;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.traffic.IndexKind;
@@ -71,7 +70,7 @@ public record BuildScenario(
         List<IndexKind> standing = List.of();
         for (int repeat = -warmups; repeat < repeats || lacksCommits(trial, idle, builds); repeat++) {
             for (List<IndexKind> kinds : rounds) {
-                drop(trial, standing);
+                trial.dropAndClean(standing);
                 if (trial.ingesting() && repeat >= 0) {
                     idle.add(settled(trial, pause));
                 }
@@ -91,7 +90,7 @@ public record BuildScenario(
                 (long) (1000 * ready.stream().mapToDouble(Window::seconds).sum()));
         if (readyLeft.isPositive()) {
             if (!standing.equals(all)) {
-                drop(trial, standing);
+                trial.dropAndClean(standing);
                 standing = all;
                 new IndexBuild(trial, standing, 0).awaitReady();
             }
@@ -112,14 +111,6 @@ public record BuildScenario(
     private static Window settled(Trial trial, Duration length) {
         trial.idle(SETTLE);
         return trial.idle(length);
-    }
-
-    private static void drop(Trial trial, List<IndexKind> kinds) {
-        if (!kinds.isEmpty()) {
-            kinds.forEach(kind -> trial.table().index(kind.indexName()).drop());
-            // Frees the store before the next build, and not during it.
-            trial.post("/clean");
-        }
     }
 
     private boolean lacksCommits(Trial trial, List<Window> idle, List<IndexBuild.Result> builds) {
@@ -149,11 +140,6 @@ public record BuildScenario(
                 middle.rowsPerSecondPerCore(),
                 middle.rowsPerCoreSecond(),
                 middle.indexBytesPerRow(),
-                sorted.stream()
-                        .flatMap(build -> build.indexes().stream())
-                        .flatMap(index -> index.required("lock_ms").valueStream())
-                        .mapToDouble(JsonNode::asDouble)
-                        .max()
-                        .orElseThrow());
+                IndexBuild.longestLockMs(sorted));
     }
 }

@@ -18,6 +18,6 @@ record CommitLatency(Latency write, Latency call) {
     }
 
     double p99RisePercentOver(CommitLatency before) {
-        return before.write.count() == 0 || write.count() == 0 ? 0 : (write.p99() / before.write.p99() - 1) * 100;
+        return write.p99RisePercentOver(before.write);
     }
 }

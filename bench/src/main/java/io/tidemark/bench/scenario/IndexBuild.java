@@ -138,6 +138,15 @@ final class IndexBuild {
         return done;
     }
 
+    static double longestLockMs(List<Result> builds) {
+        return builds.stream()
+                .flatMap(build -> build.indexes().stream())
+                .flatMap(index -> index.required("lock_ms").valueStream())
+                .mapToDouble(JsonNode::asDouble)
+                .max()
+                .orElseThrow();
+    }
+
     static boolean ready(List<JsonNode> indexes) {
         return indexes.stream().allMatch(index -> index.path("state").asText().equals("ready"));
     }

@@ -173,6 +173,18 @@ public final class Trial implements AutoCloseable {
         return Window.since(start);
     }
 
+    void drop(List<IndexKind> kinds) {
+        kinds.forEach(kind -> table.index(kind.indexName()).drop());
+    }
+
+    /** Frees the store before the next build, and not during it. */
+    void dropAndClean(List<IndexKind> kinds) {
+        if (!kinds.isEmpty()) {
+            drop(kinds);
+            post("/clean");
+        }
+    }
+
     /** Asks a ready index some of the usual questions. */
     Lookups.Totals spotCheck(IndexKind kind, int count) {
         Lookups lookups = lookups(kind);

@@ -32,7 +32,12 @@ public final class Postcodes {
     /** The number of a row's postcode, or {@link #NULL}. */
     public int of(long serial) {
         int slot = (int) shuffle(serial >>> EPOCH_BITS).forward(serial & (SLOTS - 1));
-        return slot >= FILLED_SLOTS ? NULL : (int) (rank(slot) * SCATTER % COUNT);
+        return slot >= FILLED_SLOTS ? NULL : ofRank(rank(slot));
+    }
+
+    /** The commonest has rank 0. */
+    public static int ofRank(int rank) {
+        return (int) (rank * SCATTER % COUNT);
     }
 
     /** Visits the serials below {@code end} that have this postcode. */

@@ -1,0 +1,101 @@
+package io.tidemark.bench.scenario;
+
+import io.tidemark.bench.measure.Rise;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.traffic.IndexKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether builds raise commit p99 by under 20%. Idle windows have no index, and each is as long as the builds
+ * before it.
+ *
+ * @param window builds follow one another until they have taken this long
+ * @param leastCommits in the idle windows, and in the builds
+ * @param longest no cycle begins after this time, though commits or cycles may be lacking
+ */
+public record RiseScenario(
+        Duration warmUp, Duration window, int leastCycles, int leastCommits, Duration longest, boolean listCommits) {
+    private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+    private static final int QUIET_BUILDS = 5;
+    private static final int KEY_CHECKS = 20;
+
+    /**
+     * Medians, but for the longest locked step.
+     *
+     * @param timesQuiet the time for each row under ingest, over that with none
+     */
+    record Builds(int count, double seconds, double quietSeconds, double timesQuiet, double longestLockMs) {}
+
+    record Figures(
+            Alternation.Comparison writeMs,
+            Alternation.Comparison callMs,
+            Alternation.StolenPercent stolenPercent,
+            Builds builds,
+            @Nullable CommitTrace trace) {}
+
+    public Report run(Trial trial) {
+        List<IndexBuild.Result> quiet = new ArrayList<>();
+        while (quiet.size() < QUIET_BUILDS) {
+            quiet.add(new IndexBuild(trial, INDEXES, 0).awaitReady());
+            trial.dropAndClean(INDEXES);
+        }
+        long origin = System.nanoTime();
+        trial.startTraffic();
+        trial.idle(warmUp);
+        Alternation alternation = new Alternation(trial);
+        List<IndexBuild.Result> builds = new ArrayList<>();
+        Duration idleLength = window;
+        for (int cycles = 1; ; cycles++) {
+            Rise.Cycle cycle = alternation.cycle(idleLength, () -> fillWindow(trial, builds));
+            idleLength = Window.lengthOf(cycle.treated());
+            trial.spotCheck(IndexKind.KEY, KEY_CHECKS);
+            trial.spotCheck(IndexKind.POSTCODE, 1);
+            if ((cycles >= leastCycles && alternation.fewestWrites() >= leastCommits)
+                    || trial.rig().scheduler().since(origin).compareTo(longest) > 0) {
+                break;
+            }
+            trial.dropAndClean(INDEXES);
+        }
+        trial.drain(INDEXES);
+        Figures figures = new Figures(
+                alternation.compare(trial.ingest().writes()),
+                alternation.compare(trial.ingest().commitCalls()),
+                alternation.stolenPercent(),
+                summary(builds, quiet),
+                listCommits
+                        ? CommitTrace.of(trial.ingest(), origin, alternation.idle(), alternation.treated(), List.of())
+                        : null);
+        return new Report(trial.summary(trial.verdict()), figures);
+    }
+
+    /** Leaves the last build's indexes standing. */
+    private List<Window> fillWindow(Trial trial, List<IndexBuild.Result> builds) {
+        List<Window> windows = new ArrayList<>();
+        while (true) {
+            builds.add(new IndexBuild(trial, INDEXES, 0).awaitReady());
+            windows.add(builds.getLast().window());
+            if (Window.lengthOf(windows).compareTo(window) >= 0) {
+                return windows;
+            }
+            trial.drop(INDEXES);
+        }
+    }
+
+    private static Builds summary(List<IndexBuild.Result> builds, List<IndexBuild.Result> quiet) {
+        ToDoubleFunction<IndexBuild.Result> perRow = build -> build.seconds() / build.rows();
+        return new Builds(
+                builds.size(),
+                median(builds, IndexBuild.Result::seconds),
+                median(quiet, IndexBuild.Result::seconds),
+                median(builds, perRow) / median(quiet, perRow),
+                IndexBuild.longestLockMs(builds));
+    }
+
+    private static double median(List<IndexBuild.Result> builds, ToDoubleFunction<IndexBuild.Result> figure) {
+        return builds.stream().mapToDouble(figure).sorted().toArray()[builds.size() / 2];
+    }
+}
