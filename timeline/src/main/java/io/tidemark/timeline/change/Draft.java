@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** The next state, while one change is being applied. */
@@ -27,6 +28,7 @@ public final class Draft {
     final TableState before;
     final long instant;
     final long timeMillis;
+    final @Nullable String caller;
     TableHeader header;
     long horizon;
     Leader leader;
@@ -38,10 +40,11 @@ public final class Draft {
     TreePMap<Long, Event> history;
     TreePMap<Long, Snapshot> snapshots;
 
-    Draft(TableState before, long timeMillis) {
+    Draft(TableState before, long timeMillis, @Nullable String caller) {
         this.before = before;
         this.instant = before.instant() + 1;
         this.timeMillis = timeMillis;
+        this.caller = caller;
         header = before.header();
         horizon = before.horizon();
         leader = before.leader();
@@ -62,7 +65,8 @@ public final class Draft {
         long time = history.isEmpty()
                 ? timeMillis
                 : Math.max(timeMillis, history.lastEntry().getValue().timeMillis());
-        history = history.plus(instant, new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis));
+        history = history.plus(
+                instant, new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller));
     }
 
     void noteWrite(SnapshotTerms terms) {

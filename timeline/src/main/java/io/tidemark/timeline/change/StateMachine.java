@@ -2,6 +2,7 @@ package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.timeline.state.TableState;
+import org.jspecify.annotations.Nullable;
 
 /** The two steps through which every change goes. */
 public final class StateMachine {
@@ -15,7 +16,11 @@ public final class StateMachine {
     }
 
     public static TableState apply(TableState state, Change change, long timeMillis) {
-        Draft draft = new Draft(state, timeMillis);
+        return apply(state, change, timeMillis, null);
+    }
+
+    public static TableState apply(TableState state, Change change, long timeMillis, @Nullable String caller) {
+        Draft draft = new Draft(state, timeMillis, caller);
         change.apply(draft);
         return draft.finish();
     }

@@ -16,7 +16,7 @@ public record TableDropped(boolean keepFiles) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.header = draft.header.asDropped(keepFiles);
+        draft.header = draft.header.asDropped(keepFiles, draft.caller);
         draft.horizon = draft.instant;
         draft.indexes = TreePMap.empty();
         draft.pins = TreePMap.empty();

@@ -16,11 +16,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,7 @@ public final class Sequencer implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
 
-    private record Request(Change change, CompletableFuture<Outcome> reply) {}
+    private record Request(Change change, @Nullable String caller, CompletableFuture<Outcome> reply) {}
 
     /** A reply that waits for its batch to be durable. */
     private interface Reply {
@@ -111,7 +114,7 @@ public final class Sequencer implements AutoCloseable {
      * @param patience how long it may wait to share a batch. Background work waits, so that commits don't queue behind it.
      */
     public CompletableFuture<Outcome> submit(Change change, Duration patience) {
-        Request request = new Request(change, new CompletableFuture<>());
+        Request request = new Request(change, Author.current(), new CompletableFuture<>());
         CompletableFuture<Void> sleeper;
         synchronized (this) {
             if (ended.isDone()) {
@@ -186,12 +189,17 @@ public final class Sequencer implements AutoCloseable {
         long timeMillis = scheduler.nowMillis();
         TableState state = head.state();
         List<Change> changes = new ArrayList<>();
+        Map<Integer, String> callers = new TreeMap<>();
         List<Reply> replies = new ArrayList<>();
         for (Request request : requests) {
             try {
                 Verdict verdict = StateMachine.decide(state, request.change());
                 if (verdict instanceof Verdict.Accepted) {
-                    state = StateMachine.apply(state, request.change(), timeMillis);
+                    timeline.log().checkWritable(state, request.change());
+                    state = StateMachine.apply(state, request.change(), timeMillis, request.caller());
+                    if (request.caller() != null) {
+                        callers.put(changes.size(), request.caller());
+                    }
                     changes.add(request.change());
                 }
                 long instant = verdict instanceof Verdict.AlreadyDone done ? done.instant() : state.instant();
@@ -206,7 +214,7 @@ public final class Sequencer implements AutoCloseable {
         // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
         boolean durable = changes.isEmpty()
                 ? persistently(() -> Optional.of(timeline.fresh().slot() == head.slot()))
-                : append(new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes), state);
+                : append(new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers), state);
         writingSinceNanos = OptionalLong.empty();
         if (durable) {
             Duration lockTime = scheduler.since(startNanos);

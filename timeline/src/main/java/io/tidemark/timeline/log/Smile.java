@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
@@ -7,8 +8,12 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -19,6 +24,7 @@ import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.TreeMap;
@@ -35,10 +41,30 @@ public final class Smile {
             .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
+            .annotationIntrospector(new NewFieldsLeftOut())
             .addModule(persistentCollections())
             .build();
 
+    /** See {@link Since}. */
+    private static final class NewFieldsLeftOut extends JacksonAnnotationIntrospector {
+        @Override
+        public JsonInclude.Value findPropertyInclusion(Annotated field) {
+            return field instanceof AnnotatedMember && field.hasAnnotation(Since.class)
+                    ? JsonInclude.Value.empty()
+                            .withValueInclusion(
+                                    field.getRawType().isPrimitive()
+                                            ? JsonInclude.Include.NON_DEFAULT
+                                            : JsonInclude.Include.NON_NULL)
+                    : super.findPropertyInclusion(field);
+        }
+    }
+
     private Smile() {}
+
+    /** For tools that describe the encoding. */
+    public static SerializationConfig config() {
+        return MAPPER.getSerializationConfig();
+    }
 
     public static byte[] write(Object value) {
         try {

@@ -1,11 +1,15 @@
 package io.tidemark.timeline.log;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.ErrorCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +47,10 @@ record StoredForm<T>(Envelope envelope, Class<T> type) {
                 sealed, Envelope.HEADER_BYTES, used.open(sealed, location).remaining());
         try (InputStream plain = new ZstdInputStreamNoFinalizer(body, RecyclingBufferPool.INSTANCE)) {
             return Smile.MAPPER.readValue(plain, type);
+        } catch (UnrecognizedPropertyException | InvalidTypeIdException | InvalidFormatException e) {
+            // The checksum matched, so these are the bytes that some node meant.
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Cannot read " + location + ": a newer release of Tidemark wrote it. Upgrade this node.", e);
         } catch (IOException e) {
             throw new DamagedObjectException(location, "it is not a " + type.getSimpleName(), e);
         }

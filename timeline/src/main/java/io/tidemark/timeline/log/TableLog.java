@@ -2,6 +2,8 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
@@ -12,6 +14,7 @@ import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,13 +43,20 @@ public final class TableLog {
     record Boundary(long generation, long firstSlot) {}
 
     private final ObjectStore store;
+    private final int readableLevel;
     private final String slots;
     private final String checkpoints;
     private final String boundaries;
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
 
     public TableLog(ObjectStore store, String tableId) {
+        this(store, tableId, FeatureLevel.NEWEST);
+    }
+
+    /** @param readableLevel the highest feature level that this node understands */
+    public TableLog(ObjectStore store, String tableId, int readableLevel) {
         this.store = store;
+        this.readableLevel = readableLevel;
         this.slots = "log/" + tableId + "/slots/";
         this.checkpoints = "log/" + tableId + "/checkpoints/";
         this.boundaries = "log/" + tableId + "/boundaries/";
@@ -55,8 +65,12 @@ public final class TableLog {
     /** Writes the first slot of a table that nobody else knows of yet. */
     public Head create(TableHeader header, long timeMillis) {
         Change created = new TableCreated(header);
-        store.putIfAbsent(slot(1), encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created))));
-        return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis));
+        String caller = Author.current();
+        Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
+        FeatureLevel.checkAllows(header.level(), created);
+        store.putIfAbsent(
+                slot(1), encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created), callers)));
+        return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
     }
 
     /** Whether any table has or had this id. */
@@ -65,6 +79,7 @@ public final class TableLog {
     }
 
     public Checkpoint writeCheckpoint(Head head) {
+        checkWritable(head.state(), head);
         byte[] bytes = CheckpointForm.DEFAULT.encode(head);
         store.putIfAbsent(checkpoint(head.slot()), bytes);
         return new Checkpoint(head.slot(), bytes.length);
@@ -138,8 +153,9 @@ public final class TableLog {
             throw new DamagedObjectException(location, "it does not continue the slot before it");
         }
         TableState state = head.state();
-        for (Change change : batch.changes()) {
-            state = StateMachine.apply(state, change, batch.timeMillis());
+        for (int i = 0; i < batch.changes().size(); i++) {
+            state = StateMachine.apply(state, batch.changes().get(i), batch.timeMillis(), batch.callerOf(i));
+            checkReadable(state);
         }
         return new Head(head.slot() + 1, batch.token(), state);
     }
@@ -149,7 +165,23 @@ public final class TableLog {
         if (head.slot() != slot) {
             throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
         }
+        checkReadable(head.state());
         return head;
+    }
+
+    /** Older nodes may still follow a table that is below this node's level, so they must be able to read the value. */
+    public void checkWritable(TableState state, Object value) {
+        if (state.header().level() < readableLevel) {
+            FeatureLevel.checkAllows(state.header().level(), value);
+        }
+    }
+
+    /** A higher level may give records that this node can decode another meaning. */
+    private void checkReadable(TableState state) {
+        if (state.header().level() > readableLevel) {
+            throw ErrorCode.UNAVAILABLE.error("Table '" + state.name() + "' is at feature level "
+                    + state.header().level() + ", and this node reads up to level " + readableLevel + ". Upgrade it.");
+        }
     }
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */

@@ -1,12 +1,14 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record that users can see. Background bookkeeping takes instants too, but leaves no event.
  *
  * @param timeMillis never before an earlier event's
  * @param behindMillis how far its sequencer's clock was behind that time. Not stored when 0.
+ * @param caller the name of the token that asked for it
  */
 public record Event(
         long instant,
@@ -15,13 +17,15 @@ public record Event(
         String detail,
         int files,
         long rows,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller) {
     public enum Kind {
         CREATE,
         COMMIT,
         IMPORT,
         COMPACT,
         ADD_COLUMN,
+        UPGRADE,
         PLAN,
         READY,
         FAIL,

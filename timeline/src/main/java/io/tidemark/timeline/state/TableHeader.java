@@ -1,33 +1,62 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.format.schema.Schema;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
-/** What a table is, apart from its contents. The properties are for Iceberg clients. */
+/**
+ * What a table is, apart from its contents.
+ *
+ * @param properties for Iceberg clients
+ * @param level the {@link FeatureLevel} that its records may use
+ */
 public record TableHeader(
         String id,
         String name,
         Schema schema,
         Retention retention,
         boolean dropped,
-        TreePMap<String, String> properties) {
+        TreePMap<String, String> properties,
+        int level) {
     private static final String KEEP_FILES = "tidemark.keep-files";
+    private static final String DROPPED_BY = "tidemark.dropped-by";
+
+    public TableHeader {
+        level = Math.max(level, FeatureLevel.FIRST);
+    }
+
+    public TableHeader(
+            String id,
+            String name,
+            Schema schema,
+            Retention retention,
+            boolean dropped,
+            TreePMap<String, String> properties) {
+        this(id, name, schema, retention, dropped, properties, FeatureLevel.FIRST);
+    }
 
     public TableHeader(String id, String name, Schema schema, Retention retention, boolean dropped) {
         this(id, name, schema, retention, dropped, TreePMap.empty());
     }
 
     public TableHeader withProperties(TreePMap<String, String> changed) {
-        return new TableHeader(id, name, schema, retention, dropped, changed);
+        return new TableHeader(id, name, schema, retention, dropped, changed, level);
     }
 
     public TableHeader withSchema(Schema changed) {
-        return new TableHeader(id, name, changed, retention, dropped, properties);
+        return new TableHeader(id, name, changed, retention, dropped, properties, level);
     }
 
-    public TableHeader asDropped(boolean keepFiles) {
+    public TableHeader atLevel(int raised) {
+        return new TableHeader(id, name, schema, retention, dropped, properties, raised);
+    }
+
+    /** The header outlives the log, so it keeps the caller. */
+    public TableHeader asDropped(boolean keepFiles, @Nullable String caller) {
+        TreePMap<String, String> kept = keepFiles ? properties.plus(KEEP_FILES, "true") : properties;
         return new TableHeader(
-                id, name, schema, retention, true, keepFiles ? properties.plus(KEEP_FILES, "true") : properties);
+                id, name, schema, retention, true, caller == null ? kept : kept.plus(DROPPED_BY, caller), level);
     }
 
     /** Whether it was dropped with its objects left on the store. */

@@ -18,6 +18,7 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
@@ -57,6 +58,18 @@ class LogTest {
         assertThat(record(sequencer, commit("a")))
                 .isEqualTo(scheduler.await(first).instant());
         assertThat(follower(store).fresh().state().files().live().files()).isEqualTo(1);
+    }
+
+    @Test
+    void eachChangeKeepsItsOwnCaller() {
+        Sequencer sequencer = lead(store);
+        Author.actingAs("ana", () -> sequencer.submit(commit("a"), Duration.ofHours(1)));
+        Author.actingAs("repeat", () -> sequencer.submit(commit("a"), Duration.ofHours(1)));
+        sequencer.submit(commit("b"), Duration.ofHours(1));
+        Author.actingAs("bo", () -> record(sequencer, commit("c")));
+        assertThat(follower(store).fresh().state().history().tailMap(3L).values())
+                .extracting(Event::caller)
+                .containsExactly("ana", null, "bo");
     }
 
     @Test

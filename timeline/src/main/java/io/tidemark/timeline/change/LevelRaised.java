@@ -1,0 +1,18 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableState;
+
+/** Every node can read this feature level, so later records may use it. A table's level never falls. */
+public record LevelRaised(int level) implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        return Verdict.recordIf(level > state.header().level(), state);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.header = draft.header.atLevel(level);
+        draft.note(Event.Kind.UPGRADE, "feature level " + level);
+    }
+}
