@@ -19,7 +19,9 @@ public final class ReadChecks {
     public static void requireMatch(Slice slice, @Nullable String expectedEtag, ObjectInfo found) {
         if (expectedEtag != null && !expectedEtag.equals(found.etag())) {
             throw new DamagedObjectException(
-                    slice.location(), "it has changed: its ETag is " + found.etag() + " and was " + expectedEtag);
+                    slice.location(),
+                    "it has changed: its ETag is " + found.etag() + " and was " + expectedEtag
+                            + ". If it was only touched or restored, run `tidemark repair TABLE`.");
         }
         if (slice.offset() + slice.length() > found.size()) {
             throw tooShort(slice);

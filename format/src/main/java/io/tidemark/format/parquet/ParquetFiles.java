@@ -9,6 +9,8 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.identity.ContentDigest;
+import io.tidemark.format.parquet.identity.RestoredFile;
 import io.tidemark.format.parquet.read.FileEnd;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
@@ -26,6 +28,9 @@ import org.apache.parquet.format.FileMetaData;
 
 /** Inspects and opens the Parquet files of a store. */
 public final class ParquetFiles {
+    /** Reading this much costs no more than the request for a footer does, and gives the file's digest. */
+    private static final int WHOLE_FILE_BYTES = 256 << 10;
+
     private record FooterKey(String location, long size, int checksum) {}
 
     private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata) {}
@@ -99,7 +104,7 @@ public final class ParquetFiles {
     }
 
     private StoredFile stored(ParquetSource source) {
-        return new StoredFile(store, source.location(), source.etag());
+        return new StoredFile(RestoredFile.storeFor(store, cache, source), source.location(), source.etag());
     }
 
     private ParquetReader reader(ParquetSource source, Footer footer, FileEnd end) {
@@ -133,11 +138,19 @@ public final class ParquetFiles {
     }
 
     private static Inspected inspect(StoredFile file, long size, Binding binding) {
-        Trailer trailer = Trailer.find(file, size);
+        byte[] whole = file.etag() != null && size <= WHOLE_FILE_BYTES ? file.read(0, size) : null;
+        Trailer trailer = whole == null ? Trailer.find(file, size) : Trailer.find(file, size, whole);
         FileMetaData metadata = trailer.decode();
         Footer footer = Footer.of(trailer, metadata);
         ParquetSource source = new ParquetSource(
-                file.location(), size, file.etag(), trailer.bytes().length, trailer.checksum(), footer.rows(), binding);
+                file.location(),
+                size,
+                file.etag(),
+                trailer.bytes().length,
+                trailer.checksum(),
+                footer.rows(),
+                binding,
+                whole == null ? null : ContentDigest.of(whole));
         return new Inspected(source, footer, metadata);
     }
 
@@ -145,14 +158,7 @@ public final class ParquetFiles {
         ParquetSource source = file.source();
         Binding binding = source.binding();
         return Quirks.find(file.footer().schema().fields(), schema.columns(), binding.byFieldId())
-                .map(quirk -> new ParquetSource(
-                        source.location(),
-                        source.size(),
-                        source.etag(),
-                        source.footerLength(),
-                        source.footerChecksum(),
-                        source.rows(),
-                        new Binding(binding.byFieldId(), binding.constants(), quirk)))
+                .map(quirk -> source.withBinding(new Binding(binding.byFieldId(), binding.constants(), quirk)))
                 .orElse(source);
     }
 

@@ -1,5 +1,7 @@
 package io.tidemark.format.parquet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.store.Locations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param etag set for files taken in place, which others could overwrite
  * @param footerLength the bytes from the start of the footer to the end of the file
+ * @param digest of all the bytes of a file taken in place, once something has read them
  */
 public record ParquetSource(
         String location,
@@ -15,4 +18,29 @@ public record ParquetSource(
         int footerLength,
         int footerChecksum,
         int rows,
-        Binding binding) {}
+        Binding binding,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest) {
+    public ParquetSource(
+            String location,
+            long size,
+            @Nullable String etag,
+            int footerLength,
+            int footerChecksum,
+            int rows,
+            Binding binding) {
+        this(location, size, etag, footerLength, footerChecksum, rows, binding, null);
+    }
+
+    /** Whether the file lies among its owner's, where Tidemark changes and deletes nothing. */
+    public boolean outsideStore() {
+        return Locations.isUri(location);
+    }
+
+    public ParquetSource withBinding(Binding other) {
+        return new ParquetSource(location, size, etag, footerLength, footerChecksum, rows, other, digest);
+    }
+
+    public ParquetSource withIdentity(String newEtag, String newDigest) {
+        return new ParquetSource(location, size, newEtag, footerLength, footerChecksum, rows, binding, newDigest);
+    }
+}

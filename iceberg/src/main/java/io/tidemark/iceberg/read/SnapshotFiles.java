@@ -52,6 +52,7 @@ final class SnapshotFiles {
     }
 
     List<Described> describe(List<DataFile> files) {
+        new HandedFiles(context).requireUnchanged(files);
         return describe(files, deadPositions(files));
     }
 
@@ -74,7 +75,13 @@ final class SnapshotFiles {
     }
 
     /** Writes the snapshot's ordinary manifests unless they exist, and returns the path of their list. */
-    String manifestList() {
+    String manifestList(List<DataFile> unsound) {
+        for (DataFile file : unsound) {
+            if (file.visibleAt(snapshot.instant())) {
+                return folder.manifestList(
+                        "unsound-" + file.id() + ".avro", () -> missingManifest(HandedFiles.manifestNameFor(file)));
+            }
+        }
         return folder.manifestList("snapshot-" + snapshot.instant() + ".avro", () -> {
             // Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests.
             Map<Long, List<DataFile>> blocks = table.state()

@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
@@ -12,6 +13,7 @@ import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Snapshot;
@@ -75,6 +77,13 @@ public final class TableLoader {
         }
     }
 
+    /** The metadata with manifests, and {@link HandedFiles#ETAGS}. */
+    public JsonNode forExport(Server server, String name) {
+        ObjectNode etags = new HandedFiles(context).etags(CatalogTable.open(server, name));
+        ObjectNode metadata = load(server, name, Audience.ANY).metadata().deepCopy();
+        return metadata.set(HandedFiles.ETAGS, etags);
+    }
+
     private Loaded load(CatalogTable table, Audience audience, int withManifests) {
         List<Snapshot> newestFirst = table.snapshots().descendingMap().values().stream()
                 .limit(audience == Audience.PLANNED ? LISTED_SNAPSHOTS : withManifests)
@@ -84,13 +93,16 @@ public final class TableLoader {
                 .mapToLong(Snapshot::instant)
                 .min()
                 .orElse(Long.MAX_VALUE);
+        List<DataFile> unsound = withManifests == 0 ? List.of() : new HandedFiles(context).unsoundIn(table.state());
         List<MetadataJson.Listed> listed = context.scheduler()
                 .map(newestFirst.reversed(), withManifests > 1 ? PARALLEL_SNAPSHOTS : 1, snapshot -> {
                     SnapshotFiles files = new SnapshotFiles(context, table, snapshot);
                     return listed(
                             table.state(),
                             snapshot,
-                            snapshot.instant() >= oldestWithManifests ? files.manifestList() : files.placeholderList());
+                            snapshot.instant() >= oldestWithManifests
+                                    ? files.manifestList(unsound)
+                                    : files.placeholderList());
                 });
         long updated = table.current().map(Snapshot::timeMillis).orElse(0L);
         JsonNode metadata = metadata(table.state().header(), updated, listed);

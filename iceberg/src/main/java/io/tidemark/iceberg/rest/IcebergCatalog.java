@@ -200,7 +200,7 @@ public final class IcebergCatalog {
     private JsonNode exportable(JsonNode request) {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
-        return loader.load(server, table, TableLoader.Audience.ANY).metadata();
+        return loader.forExport(server, table);
     }
 
     private Reply tableExists(Call call) {

@@ -15,6 +15,7 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
+import io.tidemark.iceberg.read.HandedFiles;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
@@ -72,8 +73,9 @@ public final class Exporter {
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);
-                    org.apache.iceberg.DataFile data =
-                            copyData ? copy(file.data(), view, "data/" + i + ".parquet") : file.data();
+                    org.apache.iceberg.DataFile data = copyData
+                            ? copy(file.data(), served.required(HandedFiles.ETAGS), view, "data/" + i + ".parquet")
+                            : file.data();
                     return file.deleted().isEmpty()
                             ? List.of(new Manifest.Entry(data, 1))
                             : List.of(
@@ -131,12 +133,14 @@ public final class Exporter {
         return properties;
     }
 
-    private org.apache.iceberg.DataFile copy(org.apache.iceberg.DataFile file, IcebergView view, String key) {
+    private org.apache.iceberg.DataFile copy(
+            org.apache.iceberg.DataFile file, JsonNode etags, IcebergView view, String key) {
+        String etag = etags.required(file.location()).asText();
         String from = IcebergPaths.toUri(file.location());
         try (Upload upload = target.upload(key)) {
             for (long offset = 0; offset < file.fileSizeInBytes(); offset += COPY_BYTES) {
-                byte[] bytes =
-                        source.read(new Slice(from, offset, Math.min(COPY_BYTES, file.fileSizeInBytes() - offset)));
+                byte[] bytes = source.read(
+                        new Slice(from, offset, Math.min(COPY_BYTES, file.fileSizeInBytes() - offset)), etag);
                 upload.write(bytes, 0, bytes.length);
             }
             upload.finish();

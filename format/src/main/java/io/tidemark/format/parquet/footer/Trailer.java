@@ -41,10 +41,14 @@ public record Trailer(String location, long start, byte[] bytes) {
 
     /** Finds the trailer of a file that is met for the first time, usually with one read. */
     public static Trailer find(StoredFile file, long size) {
+        return find(file, size, file.read(Math.max(0, size - FIRST_READ_BYTES), size));
+    }
+
+    /** The same, given the file's last bytes. */
+    public static Trailer find(StoredFile file, long size, byte[] tail) {
         if (size < MAGIC_BYTES + END_BYTES) {
             throw new DamagedObjectException(file.location(), "it is too short to be Parquet");
         }
-        byte[] tail = file.read(Math.max(0, size - FIRST_READ_BYTES), size);
         if (!Arrays.equals(tail, tail.length - MAGIC_BYTES, tail.length, magic(), 0, MAGIC_BYTES)) {
             throw new DamagedObjectException(
                     file.location(), "it does not end with PAR1, so it is truncated, encrypted or not Parquet");
