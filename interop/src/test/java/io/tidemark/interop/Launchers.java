@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 /** The scripts that start the stock clients, and install them on first use. */
 final class Launchers {
     static final Path SPARK = Path.of("spark/run");
+    static final Path FLINK = Path.of("flink/run");
     static final Path PYTHON = Path.of("pyiceberg/run");
 
     private Launchers() {}
