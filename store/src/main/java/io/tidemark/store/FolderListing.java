@@ -38,6 +38,9 @@ final class FolderListing {
                 if (status.isPresent()) {
                     found.add(status.get().info(entry.location()));
                     durable &= status.get().links() == 1;
+                } else if (!own && isBrokenLink(entry.path())) {
+                    throw ErrorCode.INVALID.error("Cannot list " + location + ": "
+                            + entry.path().getFileName() + " is a link to nothing. Restore its file, or remove it.");
                 }
             } else if (own || !Files.isSymbolicLink(entry.path())) {
                 walk(entry.path(), entry.location());
@@ -51,6 +54,11 @@ final class FolderListing {
             folders.sync(folder);
         }
         return found;
+    }
+
+    /** Editors lock a file with a link to nothing, under a name that starts with a dot. */
+    private static boolean isBrokenLink(Path path) {
+        return Files.isSymbolicLink(path) && !path.getFileName().toString().startsWith(".");
     }
 
     private List<Entry> entries(Path folder, String location, boolean own) throws IOException {

@@ -13,9 +13,6 @@ import java.util.Optional;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
 public final class ImportPolicy {
-    /** Folders of Delta Lake and Hudi, whose tables keep replaced files beside the live ones. */
-    private static final List<String> TABLE_LOGS = List.of("_delta_log/", ".hoodie/");
-
     private final List<String> allowed;
     private final List<String> own;
 
@@ -31,7 +28,7 @@ public final class ImportPolicy {
      */
     public String check(String uri) {
         String location =
-                canonical(uri).filter(found -> isInside(found, allowed)).orElseThrow(() -> outside(uri));
+                canonical(Locations.withPlainScheme(uri)).filter(found -> isInside(found, allowed)).orElseThrow(() -> outside(uri));
         if (isInside(location, own)) {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");
@@ -46,38 +43,14 @@ public final class ImportPolicy {
                 && canonical(location).equals(Optional.of(location));
     }
 
-    /**
-     * The checked location of a file, or those of the files below a folder. Names that start with a dot or an
-     * underscore are left out, as Spark and Hive use them for markers and unfinished work.
-     */
+    /** The checked location of a file, or those of the data files below a folder. */
     public List<String> expand(ObjectStore store, String uri) {
         String location = check(uri);
         if (!location.endsWith("/")
                 && (Locations.isFileUri(location) || store.stat(location).isPresent())) {
             return List.of(location);
         }
-        String folder = Locations.asFolder(location);
-        List<String> listed = store.list(folder, Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .toList();
-        for (String log : TABLE_LOGS) {
-            if (listed.stream().anyMatch(file -> file.contains("/" + log))) {
-                throw ErrorCode.INVALID.error("Cannot import " + uri + " as a folder: its " + log
-                        + " decides which of its rows are live. Write the table out as plain Parquet first.");
-            }
-        }
-        List<String> files = listed.stream()
-                .filter(file ->
-                        file.indexOf("/.", folder.length() - 1) < 0 && file.indexOf("/_", folder.length() - 1) < 0)
-                // Hadoop and EMR mark folders on S3 with these.
-                .filter(file -> !file.endsWith("_$folder$"))
-                .map(this::check)
-                .distinct()
-                .toList();
-        if (files.isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot import " + uri + ": there are no files there");
-        }
-        return files;
+        return new FolderContents(store, this, Locations.asFolder(location)).files();
     }
 
     /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */

@@ -10,7 +10,20 @@ import java.util.regex.Pattern;
 public final class Locations {
     private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//(localhost)?(?=/))?");
 
+    private static final Pattern HADOOP_S3_SCHEME = Pattern.compile("^s3[an]://");
+    private static final Pattern ANY_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*:/");
+
     private Locations() {}
+
+    /** Hadoop, and so Spark and Flink, spell S3 as {@code s3a} or {@code s3n}. */
+    public static String withPlainScheme(String uri) {
+        return HADOOP_S3_SCHEME.matcher(uri).replaceFirst("s3://");
+    }
+
+    /** Whether what a user typed is meant as a URI, even of a kind that is not supported. */
+    public static boolean hasScheme(String text) {
+        return ANY_SCHEME.matcher(text).lookingAt();
+    }
 
     public static boolean isFileUri(String location) {
         return location.startsWith("file:");
@@ -67,7 +80,7 @@ public final class Locations {
                 }
             }
             if (!path.startsWith("/")) {
-                throw new IllegalArgumentException("it is not absolute");
+                throw new IllegalArgumentException(hasScheme(path) ? "its scheme is not supported" : "it is not absolute");
             }
             return Path.of(path);
         } catch (IllegalArgumentException e) {

@@ -42,12 +42,13 @@ public record StoreConfig(
     }
 
     /** Parses what a user typed: a URI, or a path that may be relative. */
-    public static URI address(String text) {
+    public static URI address(String typed) {
+        String text = Locations.withPlainScheme(typed);
         try {
             if (Locations.isS3Uri(text)) {
                 return new URI(S3Address.parse(text).asFolder().toString());
             }
-            if (!Locations.isFileUri(text) && (text.isBlank() || text.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*"))) {
+            if (!Locations.isFileUri(text) && (text.isBlank() || Locations.hasScheme(text))) {
                 throw new URISyntaxException(text, "use a folder, file:///folder or s3://bucket/prefix");
             }
             Path folder = Locations.isFileUri(text) ? Locations.pathOf(text) : Path.of(text);

@@ -124,6 +124,45 @@ class ImportPolicyTest {
     }
 
     @Test
+    void takesPartitionsWhoseColumnStartsWithAnUnderscoreOrADot() throws IOException {
+        List<String> files = List.of(parquet("lake/t/.n=1/a"), parquet("lake/t/_batch=2/b"), parquet("lake/t/old/c"));
+        for (String name : List.of(
+                "_temporary/0/_batch=3/a", ".spark-staging-1/a", "_common_metadata", "old/.part-0.inprogress.1")) {
+            parquet("lake/t/" + name);
+        }
+        file("lake/t/_batch=2/_started_17");
+        file("lake/t/_batch=2_$folder$");
+        assertThat(policy.expand(store, lake + "/t")).isEqualTo(files);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_b.parquet", ".b", "_old/000000_0", "day=1/_x=1.parquet", "_spark_metadata/0"})
+    void namesWhatItWouldPassOver(String name) throws IOException {
+        parquet("lake/t/a");
+        parquet("lake/t/" + name);
+        assertFails(ErrorCode.INVALID, name.split("/")[0], () -> policy.expand(store, lake + "/t"));
+    }
+
+    @Test
+    void refusesLinksThatWouldLoseRowsOrValues() throws IOException {
+        Files.createSymbolicLink(file("lake/t/a").resolveSibling("b"), lake.resolve("gone"));
+        assertFails(ErrorCode.INVALID, "link to nothing", () -> policy.expand(store, lake + "/t"));
+        Files.createSymbolicLink(file("lake/u/day=1/a").resolveSibling("b"), file("lake/blobs/b"));
+        assertFails(ErrorCode.INVALID, "other name=value folders", () -> policy.expand(store, lake + "/u"));
+    }
+
+    @Test
+    void understandsHadoopsNamesForS3() {
+        assertThat(policy.check("s3a://bucket/lake/a")).isEqualTo("s3://bucket/lake/a");
+        assertThat(StoreConfig.address("s3n://bucket/lake")).hasToString("s3://bucket/lake/");
+        assertFails(ErrorCode.INVALID, "scheme is not supported", () -> policy.check("gs://bucket/lake/a"));
+    }
+
+    private String parquet(String name) throws IOException {
+        return Files.writeString(file(name), "PAR1 rows PAR1").toUri().toString();
+    }
+
+    @Test
     void refusesAFolderThatLeadsElsewhere() throws IOException {
         Files.createSymbolicLink(file("lake/t/a").resolveSibling("b"), file("other/a"));
         assertFails(ErrorCode.INVALID, "not inside", () -> policy.expand(store, lake + "/t"));

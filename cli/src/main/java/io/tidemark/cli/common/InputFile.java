@@ -46,11 +46,11 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
         return StreamSupport.stream(named.spliterator(), false).onClose(() -> close(input));
     }
 
-    public List<ColumnDefinition> columns(Scheduler scheduler) {
+    public List<ColumnDefinition> columns(List<String> key, Scheduler scheduler) {
         InputStream input = open();
         try {
             return naming(() -> switch (type) {
-                case CSV -> ColumnGuesser.ofCsv(input, csv.charset());
+                case CSV -> ColumnGuesser.ofCsv(input, csv.charset(), key);
                 case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input);
                 case PARQUET ->
                     new ParquetFiles(localFiles(), scheduler, new ReadCache(scheduler, 0))

@@ -48,7 +48,7 @@ public final class ExportCommand extends TableBoundCommand {
         long instant = Objects.requireNonNullElse(at, table.info().instant());
         JsonNode metadata = client.post("/iceberg/exports", Map.of("table", table.name(), "at", instant));
         URI address = StoreConfig.address(
-                Locations.isUri(folder)
+                Locations.hasScheme(folder)
                         ? folder
                         : terminal().folder().resolve(folder).toString());
         try (SystemScheduler scheduler = new SystemScheduler();

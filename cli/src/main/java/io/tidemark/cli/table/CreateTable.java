@@ -62,7 +62,7 @@ final class CreateTable extends TableBoundCommand {
         List<ColumnDefinition> definitions = new ArrayList<>();
         if (from != null) {
             try (SystemScheduler scheduler = new SystemScheduler()) {
-                definitions.addAll(input.file(terminal(), from).columns(scheduler));
+                definitions.addAll(input.file(terminal(), from).columns(options.key(), scheduler));
             }
         }
         List<String> inFile = definitions.stream().map(ColumnDefinition::name).toList();

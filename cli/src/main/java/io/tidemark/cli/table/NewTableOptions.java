@@ -33,6 +33,10 @@ public final class NewTableOptions {
             description = "How long older instants stay readable. Default: 1h.")
     private @Nullable Duration retention;
 
+    List<String> key() {
+        return key;
+    }
+
     public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns) {
         return client.createTable(name, columns, key, retention);
     }

@@ -120,7 +120,7 @@ public final class ImportCommand extends CommittingCommand {
     }
 
     private String uriOf(String place) {
-        return Locations.isUri(place)
+        return Locations.hasScheme(place)
                 ? place
                 : terminal().folder().resolve(place).normalize().toUri().toString();
     }

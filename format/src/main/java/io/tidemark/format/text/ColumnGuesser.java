@@ -1,5 +1,7 @@
 package io.tidemark.format.text;
 
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -12,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnGuesser {
     private ColumnGuesser() {}
 
-    public static List<ColumnDefinition> ofCsv(InputStream input, Charset charset) {
+    /** A key with a fraction is text, since a later file's 1.10 must not replace this one's 1.1. */
+    public static List<ColumnDefinition> ofCsv(InputStream input, Charset charset, List<String> key) {
         CsvLines lines = new CsvLines(input, charset);
         CsvLines.Line header = lines.header();
         List<@Nullable TypeGuess> guesses = new ArrayList<>();
         header.cells()
-                .forEach(name -> guesses.add(name == null || name.isBlank() ? null : new TypeGuess(name.strip())));
+                .forEach(name -> guesses.add(name == null || name.isBlank() ? null : TypeGuess.ofCells(name.strip())));
         while (lines.hasNext()) {
             CsvLines.Line line = lines.next();
             if (line.blank()) {
@@ -40,6 +43,10 @@ public final class ColumnGuesser {
         return guesses.stream()
                 .filter(Objects::nonNull)
                 .map(TypeGuess::column)
+                .map(column -> column.type() == Type.Primitive.DOUBLE
+                                && key.stream().anyMatch(column.name()::equalsIgnoreCase)
+                        ? new Column(0, column.name(), Type.Primitive.STRING, false)
+                        : column)
                 .map(ColumnDefinition::of)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.format.text;
 
+import java.util.Objects;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.TidemarkException;
@@ -7,7 +8,6 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,31 +19,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The narrowest type that holds every value seen so far and would give each one back as it was written. */
 final class TypeGuess {
-    private static final Pattern WHOLE = Pattern.compile("0|-?[1-9][0-9]{0,17}");
-    private static final Pattern FRACTION = Pattern.compile("-?(0|[1-9][0-9]*)\\.[0-9]+([eE][-+]?[0-9]{1,2})?");
     private static final Pattern CODE_NAME = Pattern.compile("(?i).*(zip|postal|plz|phone|code).*");
-    private static final int EXACT_DOUBLE_DIGITS = 15;
     private static final List<Type> FROM_TEXT =
             List.of(Type.Primitive.DATE, Type.Primitive.TIMESTAMP, Type.Primitive.TIMESTAMPTZ);
 
     private final String name;
-    private final boolean code;
-    private final Set<Type> candidates =
-            new LinkedHashSet<>(List.of(Type.Primitive.LONG, Type.Primitive.DOUBLE, Type.Primitive.BOOLEAN));
+    private final NumberGuess number = new NumberGuess();
+    private final Set<Type> candidates = new LinkedHashSet<>(List.of(Type.Primitive.BOOLEAN));
     private final Map<String, TypeGuess> fields = new LinkedHashMap<>();
     private @Nullable TypeGuess element;
     private boolean flat;
 
     TypeGuess(String name) {
         this.name = name;
-        this.code = CODE_NAME.matcher(name).matches();
         candidates.addAll(FROM_TEXT);
+    }
+
+    static TypeGuess ofCells(String name) {
+        TypeGuess guess = new TypeGuess(name);
+        // This file's postcodes may all look like numbers, and the next one's start with a zero.
+        if (CODE_NAME.matcher(name).matches()) {
+            guess.number.exclude();
+        }
+        return guess;
     }
 
     void addCell(String cell) {
         String text = cell.strip();
         if (!text.isEmpty()) {
             flat = true;
+            number.addCell(text);
             candidates.removeIf(type -> !fits(type, text));
         }
     }
@@ -69,12 +74,11 @@ final class TypeGuess {
                 keep(FROM_TEXT);
                 candidates.removeIf(type -> !fits(type, text));
             }
-            case VALUE_NUMBER_INT ->
-                keep(
-                        json.getTextLength() > EXACT_DOUBLE_DIGITS
-                                ? List.of(Type.Primitive.LONG)
-                                : List.of(Type.Primitive.LONG, Type.Primitive.DOUBLE));
-            case VALUE_NUMBER_FLOAT -> keep(List.of(Type.Primitive.DOUBLE));
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+                flat = true;
+                candidates.clear();
+                number.addJson(json.getText(), json.currentToken() == JsonToken.VALUE_NUMBER_INT);
+            }
             case VALUE_TRUE, VALUE_FALSE -> keep(List.of(Type.Primitive.BOOLEAN));
             default -> {}
         }
@@ -95,34 +99,24 @@ final class TypeGuess {
         if (!fields.isEmpty()) {
             return new Type.Struct(fields());
         }
-        return flat && !candidates.isEmpty() ? candidates.iterator().next() : Type.Primitive.STRING;
+        if (!flat) {
+            return Type.Primitive.STRING;
+        }
+        return Objects.requireNonNullElse(number.type(), candidates.stream().findFirst().orElse(Type.Primitive.STRING));
     }
 
     private void keep(List<Type> types) {
         flat = true;
+        number.exclude();
         candidates.retainAll(types);
     }
 
-    private boolean fits(Type type, String text) {
-        if (type == Type.Primitive.LONG || type == Type.Primitive.DOUBLE) {
-            // This file's postcodes may all look like numbers, and the next one's start with a zero.
-            return !code && looksLikeNumber(text, type == Type.Primitive.DOUBLE);
-        }
+    private static boolean fits(Type type, String text) {
         try {
             Values.parse(type, text);
             return true;
         } catch (TidemarkException e) {
             return false;
         }
-    }
-
-    private static boolean looksLikeNumber(String text, boolean floating) {
-        if (WHOLE.matcher(text).matches()) {
-            return !floating || text.length() <= EXACT_DOUBLE_DIGITS;
-        }
-        return floating
-                && FRACTION.matcher(text).matches()
-                && Double.isFinite(Double.parseDouble(text))
-                && new BigDecimal(text).compareTo(BigDecimal.valueOf(Double.parseDouble(text))) == 0;
     }
 }

@@ -36,6 +36,6 @@ public final class IcebergPaths {
         if (local.startsWith("/") && !local.startsWith("//")) {
             return Path.of(local).normalize().toUri().toString();
         }
-        return path.replaceFirst("^s3[an]://", "s3://");
+        return Locations.withPlainScheme(path);
     }
 }
