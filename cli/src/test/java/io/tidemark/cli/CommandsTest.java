@@ -93,7 +93,7 @@ class CommandsTest {
                 .contains("Created imported", "4 stored rows in 1 file");
         shell.ok("index create imported id");
         assertThat(shell.rows("lookup imported id 2")).containsExactly("2,00501,200");
-        shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1'", "a.parquet");
+        shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1/deep/a.parquet'", "a.parquet");
         shell.fails(ExitCode.CONFLICT, "import imported 'lake/may 1' --key grams", "already exists");
         shell.fails(ExitCode.INVALID, "import other parcels.csv", "--allow");
 
@@ -149,12 +149,53 @@ class CommandsTest {
         shell.fails(ExitCode.INVALID, "write strict -", "--format");
         shell.fails(ExitCode.INVALID, "delete strict --key 1", "no record key");
         assertThat(shell.rows("scan strict")).isEmpty();
+    }
 
-        JsonNode first =
-                shell.ok("write strict parcels.csv --request-id once --json").json();
-        assertThat(shell.ok("write strict parcels.csv --request-id once --json").json())
-                .isEqualTo(first);
-        assertThat(shell.rows("scan strict")).hasSize(4);
+    @Test
+    void aUsedRequestIdChangesNothingAndSaysSo() throws IOException {
+        load("once");
+        String write = "write once - --format csv --request-id nightly";
+        JsonNode first = shell.ok(write + " --json", "id\n5\n").json();
+        JsonNode second = shell.ok(write + " --json", "id\n6\n").json();
+        assertThat(first.has("repeated")).isFalse();
+        assertThat(second).hasToString("{\"instant\":" + first.path("instant") + ",\"rows\":0,\"repeated\":true}");
+
+        Files.createDirectories(folder.resolve("lake/once"));
+        shell.ok("scan once -o lake/once/a.parquet");
+        for (String said : List.of(
+                shell.ok(write, "id\n6\n").out(),
+                shell.ok("delete once --key 5 --request-id nightly").out(),
+                shell.ok("import once lake/once --request-id nightly").out())) {
+            assertThat(said).startsWith("Nothing changed").contains("'nightly' was already committed");
+        }
+        assertThat(shell.rows("scan once --columns id")).containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+    }
+
+    @Test
+    void aFolderIsImportedAgainForItsNewFiles() throws IOException {
+        load("batches");
+        for (int batch = 1; batch <= 2; batch++) {
+            Files.createDirectories(folder.resolve("lake/growing/_batch=" + batch));
+            shell.ok("scan batches --columns id --limit 1 -o lake/growing/_batch=" + batch + "/a.parquet");
+            assertThat(shell.ok("import growing lake/growing").out())
+                    .contains(batch == 1 ? "Created growing" : "Imported 1 new file");
+            shell.ok("compact growing");
+        }
+        assertThat(shell.ok("import growing lake/growing").out()).startsWith("No new files");
+        assertThat(shell.rows("scan growing --columns _batch")).containsExactlyInAnyOrder("1", "2");
+
+        Files.createDirectories(folder.resolve("lake/growing/_batch=3/depot=LHR"));
+        shell.ok("scan batches --columns id -o lake/growing/_batch=3/depot=LHR/a.parquet");
+        shell.fails(ExitCode.INVALID, "import growing lake/growing", "unknown column 'depot'");
+        shell.fails(ExitCode.INVALID, "import growing s3a://bucket/lake", "s3a://bucket/lake:", "--allow");
+    }
+
+    @Test
+    void anInferredKeyKeepsItsSpellings() throws IOException {
+        shell.save("items.csv", "item\n1.1\n1.2\n");
+        shell.ok("table create items --from items.csv --key item");
+        shell.ok("write items items.csv - --format csv", "item\n1.10\n");
+        assertThat(shell.rows("scan items")).containsExactlyInAnyOrder("1.1", "1.10", "1.2");
     }
 
     @Test

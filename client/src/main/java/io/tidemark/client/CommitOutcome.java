@@ -7,8 +7,16 @@ public sealed interface CommitOutcome {
     /** The commit's instant. Otherwise throws {@code refused}, {@code expired} or {@code unavailable}. */
     long instantOrThrow();
 
-    /** It is durable. A repeat of an earlier commit gets that one's instant. */
-    record Done(long instant) implements CommitOutcome {
+    /**
+     * The request id has committed, durably, at this instant.
+     *
+     * @param repeated it did so earlier, with other parts or files, and this call's were left out
+     */
+    record Done(long instant, boolean repeated) implements CommitOutcome {
+        public Done(long instant) {
+            this(instant, false);
+        }
+
         @Override
         public long instantOrThrow() {
             return instant;

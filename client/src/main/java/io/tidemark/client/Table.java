@@ -199,9 +199,11 @@ public final class Table {
 
     private CommitOutcome outcome(String requestId, Call commit) {
         try {
-            JsonNode instant = writes.commit(commit).path("instant");
+            JsonNode reply = writes.commit(commit);
+            JsonNode instant = reply.path("instant");
             return instant.isIntegralNumber()
-                    ? new CommitOutcome.Done(instant.asLong())
+                    ? new CommitOutcome.Done(
+                            instant.asLong(), reply.path("repeated").asBoolean())
                     : new CommitOutcome.Unknown(requestId, "The reply has no instant.");
         } catch (TidemarkException e) {
             return switch (e.code()) {

@@ -133,11 +133,18 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** The files that importing a file or a folder would take. */
     public List<String> filesAt(String placeUri) {
+        return files("place=" + Call.escape(placeUri));
+    }
+
+    /** As {@link #filesAt}, without the files of a folder that the table has already taken. */
+    public List<String> newFilesAt(String placeUri, String table) {
+        return files("place=" + Call.escape(placeUri) + "&new_to=" + Call.escape(table));
+    }
+
+    private List<String> files(String query) {
         return Json.listOf(
                 String.class,
-                servers.json(Call.get("/v1/files?place=" + Call.escape(placeUri))
-                                .asLengthy())
-                        .path("files"));
+                servers.json(Call.get("/v1/files?" + query).asLengthy()).path("files"));
     }
 
     /** Where the cluster's store is, for {@link io.tidemark.store.Stores#open}. */

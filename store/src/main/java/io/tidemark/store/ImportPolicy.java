@@ -27,8 +27,9 @@ public final class ImportPolicy {
      * which ends in a slash for a folder, or throws {@code invalid}.
      */
     public String check(String uri) {
-        String location =
-                canonical(Locations.withPlainScheme(uri)).filter(found -> isInside(found, allowed)).orElseThrow(() -> outside(uri));
+        String location = canonical(Locations.withPlainScheme(uri))
+                .filter(found -> isInside(found, allowed))
+                .orElseThrow(() -> outside(uri));
         if (isInside(location, own)) {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");

@@ -80,7 +80,8 @@ public final class Locations {
                 }
             }
             if (!path.startsWith("/")) {
-                throw new IllegalArgumentException(hasScheme(path) ? "its scheme is not supported" : "it is not absolute");
+                throw new IllegalArgumentException(
+                        hasScheme(path) ? "its scheme is not supported" : "it is not absolute");
             }
             return Path.of(path);
         } catch (IllegalArgumentException e) {

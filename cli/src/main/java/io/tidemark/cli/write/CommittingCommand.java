@@ -2,7 +2,10 @@ package io.tidemark.cli.write;
 
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.CommitOutcome;
+import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +23,7 @@ abstract class CommittingCommand extends TableBoundCommand {
         return requestId != null;
     }
 
-    /** Returns the commit's instant. */
-    final long commit(Function<String, CommitOutcome> commit) {
+    final CommitOutcome.Done commit(Function<String, CommitOutcome> commit) {
         CommitOutcome outcome =
                 commit.apply(requestId == null ? UUID.randomUUID().toString() : requestId);
         if (outcome instanceof CommitOutcome.Unknown unknown) {
@@ -29,6 +31,21 @@ abstract class CommittingCommand extends TableBoundCommand {
                     + ". Run the command again with --request-id " + unknown.requestId()
                     + ", and it will happen exactly once.");
         }
-        return outcome.instantOrThrow();
+        outcome.instantOrThrow();
+        return (CommitOutcome.Done) outcome;
+    }
+
+    /** When the given request id committed, if it did. The commit must be one that cannot succeed any more. */
+    final OptionalLong earlierInstant(Function<String, CommitOutcome> spentCommit) {
+        return requestId != null && spentCommit.apply(requestId) instanceof CommitOutcome.Done done
+                ? OptionalLong.of(done.instant())
+                : OptionalLong.empty();
+    }
+
+    final void reportRepeat(long instant) throws IOException {
+        report(
+                Json.object().put("instant", instant).put("rows", 0).put("repeated", true),
+                "Nothing changed: the request id '" + requestId + "' was already committed at instant " + instant
+                        + ". If these are other rows, give another --request-id.");
     }
 }

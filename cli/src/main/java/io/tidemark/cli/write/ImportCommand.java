@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import io.tidemark.cli.common.Words;
 import io.tidemark.cli.table.NewTableOptions;
+import io.tidemark.client.CommitOutcome;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
@@ -12,6 +13,7 @@ import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Take Parquet files or an Iceberg table in place, with no copy.",
-            "A table that does not exist is created with the files' columns. The files must lie in a place that the cluster was started with --allow for."
+            "A table that does not exist is created with the files' columns. One that exists gets a folder's new files. The files must lie in a place that the cluster was started with --allow for."
         },
         footer = {
             "  tidemark import parcels ./parcels --key id",
@@ -50,28 +52,52 @@ public final class ImportCommand extends CommittingCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        List<String> uris = places.stream()
-                .flatMap(place -> client.filesAt(uriOf(place)).stream())
+        boolean create = !client.tableNames().contains(table.name());
+        List<String> uris = filesAt(place -> create ? client.filesAt(place) : client.newFilesAt(place, table.name()));
+        if (!create) {
+            options.checkMatches(table.info());
+        }
+        if (uris.isEmpty()) {
+            TableInfo info = table.info();
+            // A script that repeats its command gets the first run's instant.
+            long instant = earlierInstant(requestId -> table.importFiles(requestId, filesAt(client::filesAt)))
+                    .orElse(info.instant());
+            reportImport(info, instant, false, "No new files: " + table.name() + " has taken them all before");
+            return;
+        }
+        CommitOutcome.Done done;
+        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
+            done = new CommitOutcome.Done(importWhole(client, table, "iceberg"));
+        } else if (create && needsAllFooters(uris)) {
+            done = new CommitOutcome.Done(importWhole(client, table, "parquet"));
+        } else {
+            done = importFiles(client, table, uris, create);
+        }
+        if (done.repeated()) {
+            reportRepeat(done.instant());
+            return;
+        }
+        String what = create
+                ? "Created " + table.name() + " and imported"
+                : "Imported " + Words.count(uris.size(), "new file") + " into " + table.name();
+        reportImport(table.info(), done.instant(), create, what + " at instant " + done.instant());
+    }
+
+    private List<String> filesAt(Function<String, List<String>> listing) {
+        return places.stream()
+                .flatMap(place -> listing.apply(uriOf(place)).stream())
                 .distinct()
                 .toList();
-        boolean create = !client.tableNames().contains(table.name());
-        long instant;
-        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            instant = importWhole(client, table, "iceberg");
-        } else if (create && needsAllFooters(uris)) {
-            instant = importWhole(client, table, "parquet");
-        } else {
-            instant = importFiles(client, table, uris, create);
-        }
-        TableInfo info = table.info();
+    }
+
+    private void reportImport(TableInfo info, long instant, boolean created, String what) throws IOException {
         report(
                 Json.object()
                         .put("instant", instant)
-                        .put("created", create)
+                        .put("created", created)
                         .put("files", info.files())
                         .put("stored_rows", info.storedRows()),
-                (create ? "Created " + table.name() + " and imported" : "Imported into " + table.name())
-                        + " at instant " + instant + ". It has " + Words.count(info.storedRows(), "stored row") + " in "
+                what + ". It has " + Words.count(info.storedRows(), "stored row") + " in "
                         + Words.count(info.files(), "file") + ".");
     }
 
@@ -99,11 +125,9 @@ public final class ImportCommand extends CommittingCommand {
         return client.post("/iceberg/imports", request).path("instant").asLong();
     }
 
-    private long importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {
+    private CommitOutcome.Done importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {
         if (create) {
             options.create(client, table.name(), client.columnsOf(uris.getFirst()));
-        } else {
-            options.checkMatches(table.info());
         }
         try {
             return commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));

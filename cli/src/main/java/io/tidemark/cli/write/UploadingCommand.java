@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
+import io.tidemark.client.CommitOutcome;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
@@ -44,10 +45,14 @@ abstract class UploadingCommand extends CommittingCommand {
         try (ObjectStore store = directStore(client)) {
             parts = upload(store == null ? table.writer() : table.writer(store));
         }
-        long instant = commit(requestId -> table.commit(requestId, parts));
+        CommitOutcome.Done done = commit(requestId -> table.commit(requestId, parts));
+        if (done.repeated()) {
+            reportRepeat(done.instant());
+            return;
+        }
         report(
-                Json.object().put("instant", instant).put("rows", rows),
-                summary(rows, table.name()) + " at instant " + instant + ".");
+                Json.object().put("instant", done.instant()).put("rows", rows),
+                summary(rows, table.name()) + " at instant " + done.instant() + ".");
     }
 
     final List<String> uploadFiles(TableWriter writer, PartKind kind, List<String> names) {

@@ -3,6 +3,7 @@ package io.tidemark.engine.command;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
     @JsonSubTypes.Type(Commit.class),
+    @JsonSubTypes.Type(ReportedCommit.class),
     @JsonSubTypes.Type(AddColumn.class),
     @JsonSubTypes.Type(AlterTable.class),
     @JsonSubTypes.Type(DropTable.class),

@@ -1,8 +1,8 @@
 package io.tidemark.format.text;
 
-import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Type;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -43,10 +43,10 @@ public final class ColumnGuesser {
         return guesses.stream()
                 .filter(Objects::nonNull)
                 .map(TypeGuess::column)
-                .map(column -> column.type() == Type.Primitive.DOUBLE
-                                && key.stream().anyMatch(column.name()::equalsIgnoreCase)
-                        ? new Column(0, column.name(), Type.Primitive.STRING, false)
-                        : column)
+                .map(column ->
+                        column.type() == Type.Primitive.DOUBLE && key.stream().anyMatch(column.name()::equalsIgnoreCase)
+                                ? new Column(0, column.name(), Type.Primitive.STRING, false)
+                                : column)
                 .map(ColumnDefinition::of)
                 .toList();
     }

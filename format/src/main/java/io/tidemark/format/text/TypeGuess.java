@@ -1,6 +1,5 @@
 package io.tidemark.format.text;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.TidemarkException;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,8 @@ final class TypeGuess {
         if (!flat) {
             return Type.Primitive.STRING;
         }
-        return Objects.requireNonNullElse(number.type(), candidates.stream().findFirst().orElse(Type.Primitive.STRING));
+        return Objects.requireNonNullElse(
+                number.type(), candidates.stream().findFirst().orElse(Type.Primitive.STRING));
     }
 
     private void keep(List<Type> types) {

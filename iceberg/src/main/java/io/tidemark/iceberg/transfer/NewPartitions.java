@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.transfer;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
@@ -9,6 +10,7 @@ import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Ledger;
@@ -18,6 +20,30 @@ import java.util.Map;
 
 /** Lets the files of a later commit keep columns in their paths, as those of an imported folder do. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
+    /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
+    public List<String> filesAt(String place, String name) {
+        List<String> files = policy.expand(context.store(), place);
+        String location = policy.check(place);
+        if (files.contains(location)) {
+            return files;
+        }
+        TableState table = server.table(name);
+        List<String> fresh =
+                files.stream().filter(table.ledger()::canStillCommit).toList();
+        for (String file : fresh) {
+            for (String column : PathValues.below(Locations.asFolder(location), file)
+                    .byName()
+                    .keySet()) {
+                if (table.schema().columns().stream()
+                        .noneMatch(known -> known.name().equalsIgnoreCase(column))) {
+                    throw ErrorCode.INVALID.error("Cannot import " + file + ": its path gives the unknown column '"
+                            + column + "'. Add it to the table first, or name the folders below it.");
+                }
+            }
+        }
+        return fresh;
+    }
+
     /** Returns the same commit, with its files bound to the values in their paths if they have any. */
     public Commit resolve(String name, Commit commit) {
         if (commit.files().stream().noneMatch(file -> file.contains("="))) {

@@ -11,6 +11,7 @@ import io.tidemark.engine.command.Compact;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -42,7 +43,7 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
                 Route.json("GET", "/v1/columns", Lane.CONTROL, this::fileColumns)
                         .withQuery("file"),
-                Route.json("GET", "/v1/files", Lane.SCAN, this::files).withQuery("place"));
+                Route.json("GET", "/v1/files", Lane.SCAN, this::files).withQuery("place", "new_to"));
     }
 
     private Object create(Exchange exchange) {
@@ -99,7 +100,12 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
     }
 
     private Object files(Exchange exchange) {
-        return Map.of("files", imports.expand(context.store(), exchange.requiredQuery("place")));
+        String place = exchange.requiredQuery("place");
+        return Map.of(
+                "files",
+                exchange.query("new_to")
+                        .map(table -> new NewPartitions(context, server, imports).filesAt(place, table))
+                        .orElseGet(() -> imports.expand(context.store(), place)));
     }
 
     private Views views() {

@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
@@ -84,12 +85,14 @@ record WriteRoutes(
         markIfSequencer(exchange);
         // A part names its table. Files do not, so a late copy could add them to a new table of the same name.
         Caller caller = commit.files().isEmpty() ? Caller.PRESENT : exchange::clientWaiting;
-        long instant = CurrentTable.call(
-                server, table, () -> server.execute(table, partitions.resolve(table, commit), caller));
+        ReportedCommit.Report report = ReportedCommit.Report.of(CurrentTable.call(
+                server,
+                table,
+                () -> server.execute(table, new ReportedCommit(partitions.resolve(table, commit)), caller)));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }
-        return Map.of("instant", instant);
+        return report.repeated() ? report : Map.of("instant", report.instant());
     }
 
     private void markIfSequencer(Exchange exchange) {

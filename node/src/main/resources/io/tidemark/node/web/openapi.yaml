@@ -191,7 +191,19 @@ paths:
                 files: {$ref: "#/components/schemas/Texts"}
                 upsert: {type: boolean, description: Never treat this commit as a keyed table's first import}
       responses:
-        "200": {$ref: "#/components/responses/Instant"}
+        "200":
+          description: The instant at which the request id committed
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [instant]
+                properties:
+                  instant: {type: integer}
+                  repeated:
+                    type: boolean
+                    description: True if the id had already committed other parts or files, so these were left out
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/spec:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -405,6 +417,10 @@ paths:
       summary: List the files to import from a folder in an allowed place
       parameters:
         - {name: place, in: query, required: true, schema: {type: string}}
+        - name: new_to
+          in: query
+          description: A table. Leaves out the files of a folder that it has already taken.
+          schema: {type: string}
       responses:
         "200":
           description: Their URIs

@@ -44,6 +44,14 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         return OptionalLong.empty();
     }
 
+    /** Whether all of the claim's uploads and files were committed at that instant. */
+    public boolean tookAt(Claim claim, long instant) {
+        OptionalLong then = OptionalLong.of(instant);
+        return claim.uploads().stream()
+                        .allMatch(upload -> recent.find("upload " + upload, 0).equals(then))
+                && claim.files().stream().allMatch(file -> takenIn.find(file, 0).equals(then));
+    }
+
     public boolean canStillCommit(UploadName upload) {
         return upload.basis() >= voidBefore
                 && recent.find("upload " + upload, voidBefore).isEmpty();

@@ -1,0 +1,50 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.PartToken;
+import io.tidemark.timeline.state.Ledger;
+import java.time.Duration;
+import java.util.List;
+
+/** A commit whose caller also hears whether its own contents went in. Only the sequencer can tell with no wait. */
+public record ReportedCommit(Commit commit) implements Command {
+    /** @param repeated the request id had committed other parts or files, so these were left out */
+    public record Report(long instant, boolean repeated) {
+        /** A command replies with one number, so the sign of the instant carries the rest. */
+        public static Report of(long reply) {
+            return new Report(Math.abs(reply), reply < 0);
+        }
+    }
+
+    @Override
+    public long run(Leadership leader) {
+        long instant = commit.run(leader);
+        return wentIn(leader, instant) ? instant : -instant;
+    }
+
+    @Override
+    public Duration timeout() {
+        return commit.timeout();
+    }
+
+    private boolean wentIn(Leadership leader, long instant) {
+        try {
+            CatalogFiles catalog = commit.catalog();
+            List<String> files = catalog == null
+                    ? commit.files().stream().map(leader.imports()::check).toList()
+                    : catalog.sources().stream().map(ParquetSource::location).toList();
+            Ledger.Claim claim = new Ledger.Claim(
+                    commit.requestId(),
+                    commit.parts().stream()
+                            .map(part -> PartToken.parse(part).name())
+                            .toList(),
+                    files);
+            return leader.term().state().ledger().tookAt(claim, instant);
+        } catch (TidemarkException notCommittable) {
+            return false;
+        }
+    }
+}
