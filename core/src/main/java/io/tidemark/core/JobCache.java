@@ -28,7 +28,7 @@ public final class JobCache {
 
     private final Scheduler scheduler;
     private final long spareBytes;
-    private final Map<Object, Entry> entries = new HashMap<>();
+    private final Map<CacheKey, Entry> entries = new HashMap<>();
 
     /** @param spareBytes what all the values together may keep beyond what they need */
     public JobCache(Scheduler scheduler, long spareBytes) {
@@ -36,14 +36,14 @@ public final class JobCache {
         this.spareBytes = spareBytes;
     }
 
-    /** Each kind of value needs a key type of its own. Concurrent calls share one load. */
-    public <T, R> R with(Object key, Supplier<T> load, Function<T, R> work) {
+    /** Concurrent calls share one load. */
+    public <T, R> R with(CacheKey key, Supplier<T> load, Function<T, R> work) {
         return with(key, 0, granted -> load.get(), work);
     }
 
     /** For a value that is faster with spare memory. Its load is told how much of that it gets. */
     @SuppressWarnings("unchecked")
-    public <T, R> R with(Object key, long wantedBytes, LongFunction<T> load, Function<T, R> work) {
+    public <T, R> R with(CacheKey key, long wantedBytes, LongFunction<T> load, Function<T, R> work) {
         Entry entry;
         CompletableFuture<Object> value;
         boolean mine;
@@ -91,7 +91,7 @@ public final class JobCache {
         }
     }
 
-    private void release(Object key, Entry entry) {
+    private void release(CacheKey key, Entry entry) {
         long usesBegun;
         synchronized (this) {
             if (--entry.users > 0) {

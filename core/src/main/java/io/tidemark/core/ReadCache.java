@@ -18,9 +18,9 @@ public final class ReadCache {
     private record Weighed(Object value, int bytes) {}
 
     private final Scheduler scheduler;
-    private final Cache<Object, Weighed> values;
+    private final Cache<CacheKey, Weighed> values;
     // Loads wait through the scheduler, not inside the cache's own locks.
-    private final Map<Object, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
+    private final Map<CacheKey, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
 
     private final JobCache forJobs;
 
@@ -30,13 +30,12 @@ public final class ReadCache {
         this.values = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(budgetBytes)
-                .weigher((Object key, Weighed entry) -> entry.bytes())
+                .weigher((CacheKey key, Weighed entry) -> entry.bytes())
                 .build();
     }
 
-    /** Each kind of value needs a key type of its own, usually a private record. */
     @SuppressWarnings("unchecked")
-    public <T> T get(Object key, Supplier<T> load, ToLongFunction<T> sizeInBytes) {
+    public <T> T get(CacheKey key, Supplier<T> load, ToLongFunction<T> sizeInBytes) {
         Weighed cached = values.getIfPresent(key);
         if (cached != null) {
             return (T) cached.value();
@@ -60,13 +59,13 @@ public final class ReadCache {
     }
 
     /** A value that replaces another keeps the standing that the other's hits have earned. */
-    public void put(Object key, Object value, long sizeInBytes) {
+    public void put(CacheKey key, Object value, long sizeInBytes) {
         values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, sizeInBytes + ENTRY_OVERHEAD_BYTES)));
     }
 
     /** For callers that gather their misses into one read. */
     @SuppressWarnings("unchecked")
-    public <T> @Nullable T ifPresent(Object key) {
+    public <T> @Nullable T ifPresent(CacheKey key) {
         Weighed cached = values.getIfPresent(key);
         return cached == null ? null : (T) cached.value();
     }

@@ -1,9 +1,11 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.OwnObject;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
@@ -34,7 +36,7 @@ public final class PieceExchange {
     private static final int MOST_SHUNNED = 8;
 
     /** In the cache, marks a piece that its keeper has let go. */
-    private record Forgotten(String location) {}
+    private record Forgotten(OwnObject origin) implements CacheKey {}
 
     private final @Nullable String url;
     private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
@@ -88,7 +90,7 @@ public final class PieceExchange {
     private boolean fetch(NodeContext node, String keeper, Slice slice, byte[] target, int targetOffset) {
         long now = node.scheduler().nanoTime();
         shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
-        Forgotten forgotten = new Forgotten(slice.location());
+        Forgotten forgotten = new Forgotten(new OwnObject(slice.location()));
         if (shunnedSinceNanos.containsKey(keeper)
                 || shunnedSinceNanos.size() >= MOST_SHUNNED
                 || node.cache().ifPresent(forgotten) != null) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.KeyGroup;
@@ -13,8 +14,8 @@ import java.util.function.LongPredicate;
 
 /** A stretch of the tail, loaded for checking whole files. The tasks that a worker gets of one job share it. */
 public record BulkTail(TailIndex index, LongPredicate repeats, KeySource keys) {
-    /** Commits are immutable and a stretch has consecutive ones, so these name them all. */
-    private record Stretch(PartKeys first, PartKeys last) {}
+    /** Commits are immutable and a stretch has consecutive ones, so the first and the last name them all. */
+    private record Stretch(PartKeys origin, PartKeys last) implements CacheKey {}
 
     /** Does some work with the rule for live rows that these keys make. */
     public static <R> R apply(

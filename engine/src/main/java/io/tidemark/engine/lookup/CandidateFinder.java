@@ -108,7 +108,7 @@ final class CandidateFinder {
     private long search(StoredRun stored, AddressWindow window) {
         Layout layout = index.spec().layout();
         List<KeyRange> ranges = layout == Layout.HASH
-                ? new RunFilters(view.readers(), view.state().id(), index.id()).passing(stored, remaining.ranges())
+                ? new RunFilters(view.readers(), view.state().paths(), index.id()).passing(stored, remaining.ranges())
                 : remaining.ranges();
         long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
         trace.readIndex(

@@ -1,12 +1,16 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /** Finds the rows of a file that no run covers, by reading its indexed columns. */
@@ -16,7 +20,7 @@ final class DebtScan {
 
     private static final int POSITION_BITS = Integer.numberOfTrailingZeros(MAX_ROWS_TO_KEEP);
 
-    private record HashesKey(String location, long index) {}
+    private record HashesKey(ParquetSource origin, List<Column> columns) implements CacheKey {}
 
     private final Readers readers;
     private final IndexSpec index;
@@ -40,7 +44,7 @@ final class DebtScan {
         }
         long[] entries = readers.cache()
                 .get(
-                        new HashesKey(file.source().location(), index.id()),
+                        new HashesKey(file.source(), index.columns()),
                         () -> sortedEntries(file),
                         kept -> (long) kept.length * Long.BYTES);
         for (KeyRange key : ranges.ranges()) {

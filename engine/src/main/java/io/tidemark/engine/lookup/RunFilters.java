@@ -1,10 +1,12 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * few of them. A filter is made once lookups have read about as much of its run as making it will, so an index that is
  * seldom asked pays nothing.
  */
-record RunFilters(Readers readers, String table, long index) {
+record RunFilters(Readers readers, TablePaths table, long index) {
     private static final Logger LOG = LoggerFactory.getLogger(RunFilters.class);
     private static final int ENTRIES_PER_PROBE = 2048;
     private static final int LEAST_PROBES = 4;
@@ -28,7 +30,7 @@ record RunFilters(Readers readers, String table, long index) {
     /** Tiers are of fourfold size, so all of an index's filters take little more than the largest. */
     private static final int SHARE_OF_CACHE = 4;
 
-    private record Key(String table, long index, long run) {}
+    private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
     private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
 

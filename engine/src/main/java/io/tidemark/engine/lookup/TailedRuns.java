@@ -1,6 +1,8 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -12,7 +14,7 @@ import io.tidemark.timeline.state.TableState;
  * first, so it can leave them out: they are most of an index's runs, and the ones least likely to be cached.
  */
 record TailedRuns(TableState state, ReadCache cache) {
-    private record Key(String table, long index, long run) {}
+    private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
     boolean holds(DataFile file) {
         return state.tail().commits().containsKey(file.addedAt());
@@ -20,7 +22,7 @@ record TailedRuns(TableState state, ReadCache cache) {
 
     boolean holds(Index index, StoredRun stored) {
         // Commits leave the tail oldest first, so what one state says of a run holds for all others.
-        long oldest = cache.get(new Key(state.id(), index.id(), stored.id()), () -> oldestCommit(stored), _ -> 0);
+        long oldest = cache.get(new Key(state.paths(), index.id(), stored.id()), () -> oldestCommit(stored), _ -> 0);
         return state.tail().commits().containsKey(oldest);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.engine.settling;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
@@ -16,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public record FindSuspects(List<KeyGroup> keys, Run run) implements Task<Suspects> {
     private static final int PARALLEL_READS = 16;
 
-    private record HashesKey(PartKeys first, PartKeys last) {}
+    private record HashesKey(PartKeys origin, PartKeys last) implements CacheKey {}
 
     @Override
     public Suspects run(NodeContext node) {

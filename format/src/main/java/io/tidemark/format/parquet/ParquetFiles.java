@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
@@ -31,7 +32,7 @@ public final class ParquetFiles {
     /** Reading this much costs no more than the request for a footer does, and gives the file's digest. */
     private static final int WHOLE_FILE_BYTES = 256 << 10;
 
-    private record FooterKey(String location, long size, int checksum) {}
+    private record FooterKey(ParquetSource origin) implements CacheKey {}
 
     private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata) {}
 
@@ -109,15 +110,11 @@ public final class ParquetFiles {
 
     private ParquetReader reader(ParquetSource source, Footer footer, FileEnd end) {
         return new ParquetReader(
-                new OpenFile(stored(source), source.size(), source.footerChecksum(), footer, end, scheduler, cache),
-                source.binding());
+                new OpenFile(stored(source), source.size(), source, footer, end, scheduler, cache), source.binding());
     }
 
     private Footer footer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
-        return cache.get(
-                new FooterKey(source.location(), source.size(), source.footerChecksum()),
-                () -> readFooter(source, bytesFrom),
-                Footer::sizeInBytes);
+        return cache.get(new FooterKey(source), () -> readFooter(source, bytesFrom), Footer::sizeInBytes);
     }
 
     private static Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {

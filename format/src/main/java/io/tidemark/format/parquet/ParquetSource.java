@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Origin;
 import io.tidemark.store.Locations;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,8 @@ public record ParquetSource(
         int footerChecksum,
         int rows,
         Binding binding,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest)
+        implements Origin {
     public ParquetSource(
             String location,
             long size,

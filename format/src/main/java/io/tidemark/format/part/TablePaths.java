@@ -1,5 +1,6 @@
 package io.tidemark.format.part;
 
+import io.tidemark.core.Origin;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -8,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Where a table keeps its objects, other than its log. */
-public record TablePaths(String tableId) {
+public record TablePaths(String tableId) implements Origin {
     public static final String ALL = "tables/";
 
     public String root() {

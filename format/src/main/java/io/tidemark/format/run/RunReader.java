@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
@@ -36,9 +37,10 @@ public final class RunReader {
     /** Neighbouring blocks that one request reads. */
     private record Stretch(ShardReader shard, int from, int to) {}
 
-    private record ChunkKey(Slice shard, int checksum, int from, int to) {}
+    private record ChunkKey(Slice origin, int checksum, int from, int to) implements CacheKey {}
 
-    private record FileStartsKey(ShardAddress firstShard, int files) {}
+    /** A shard is written for one run, so the first stands for it. */
+    private record FileStartsKey(ShardAddress origin, int files) implements CacheKey {}
 
     private static final int PARALLEL_READS = 16;
     private static final int MAX_GAP_BLOCKS = 8;

@@ -2,6 +2,7 @@ package io.tidemark.format.tail;
 
 import static io.tidemark.format.tail.KeyBlocks.blockOf;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
@@ -33,7 +34,7 @@ public final class KeySetReader implements KeySource {
 
     private static final int PARALLEL_READS = 16;
 
-    private record BlocksKey(Slice slice) {}
+    private record BlocksKey(Slice origin) implements CacheKey {}
 
     private final ObjectStore store;
     private final ReadCache cache;

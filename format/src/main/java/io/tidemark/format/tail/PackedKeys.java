@@ -1,5 +1,7 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.Origin;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
@@ -23,7 +25,7 @@ public final class PackedKeys implements KeySource {
     private static final int PARALLEL_CHUNKS = 4;
 
     /** Consecutive parts of one pack. It is its own cache key. */
-    private static final class Chunk {
+    private static final class Chunk implements CacheKey {
         final KeyGroup group;
         final int from;
         final int to;
@@ -34,6 +36,11 @@ public final class PackedKeys implements KeySource {
             this.from = from;
             this.to = to;
             this.inBudget = inBudget;
+        }
+
+        @Override
+        public Origin origin() {
+            return group.first().keys().slice();
         }
     }
 

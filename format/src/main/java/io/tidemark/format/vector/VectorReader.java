@@ -1,5 +1,6 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.JoinedReads;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
 public final class VectorReader {
     private static final int PARALLEL_PACKS = 8;
 
-    private record CacheKey(Slice slice) {}
+    private record VectorKey(Slice origin) implements CacheKey {}
 
     private final ObjectStore store;
     private final ReadCache cache;
@@ -30,7 +31,7 @@ public final class VectorReader {
     }
 
     public boolean cached(Slice slice) {
-        return cache.ifPresent(new CacheKey(slice)) != null;
+        return cache.ifPresent(new VectorKey(slice)) != null;
     }
 
     public DeletionVector read(Slice slice) {
@@ -61,7 +62,7 @@ public final class VectorReader {
 
     private DeletionVector read(Slice slice, Supplier<byte[]> bytes) {
         return cache.get(
-                new CacheKey(slice),
+                new VectorKey(slice),
                 () -> DeletionVector.decode(bytes.get(), slice.location()),
                 DeletionVector::memoryBytes);
     }

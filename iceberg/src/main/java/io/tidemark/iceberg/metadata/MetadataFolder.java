@@ -1,9 +1,11 @@
 package io.tidemark.iceberg.metadata;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.OwnObject;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -18,7 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
  * or snapshot needs it first.
  */
 public final class MetadataFolder {
-    private record SizeOf(String location) {}
+    private record SizeOf(OwnObject origin) implements CacheKey {}
 
     private final ObjectStore store;
     private final ReadCache cache;
@@ -72,7 +74,7 @@ public final class MetadataFolder {
     private long ensure(String name, Supplier<byte[]> content) {
         String location = folder + name;
         return cache.<Long>get(
-                new SizeOf(location),
+                new SizeOf(new OwnObject(location)),
                 () -> store.stat(location).map(ObjectInfo::size).orElseGet(() -> write(location, content.get())),
                 _ -> location.length());
     }

@@ -28,7 +28,7 @@ public record CatalogTable(
         state.checkReadable(at);
         return new CatalogTable(
                 state,
-                server.reader(state.name()),
+                server.reader(state),
                 new IcebergView(state.schema(), state.header().properties()),
                 state.snapshots().headMap(at, true));
     }

@@ -1,8 +1,10 @@
 package io.tidemark.iceberg.read;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
@@ -27,7 +29,8 @@ final class SnapshotFiles {
     private static final long CACHED_BYTES_PER_FILE = 32;
 
     /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */
-    private record BlockKey(String folder, List<Long> fileIds, long deadRows, boolean justAdded) {}
+    private record BlockKey(TablePaths origin, String folder, List<Long> fileIds, long deadRows, boolean justAdded)
+            implements CacheKey {}
 
     record Described(
             DataFile source,
@@ -118,6 +121,7 @@ final class SnapshotFiles {
     private List<Manifest.Stored> manifestsOf(List<DataFile> block) {
         Map<Long, RoaringBitmap> dead = deadPositions(block);
         BlockKey key = new BlockKey(
+                table.state().paths(),
                 table.state().paths().iceberg(snapshot.timeMillis()),
                 block.stream().map(DataFile::id).toList(),
                 dead.values().stream()

@@ -220,6 +220,11 @@ public final class Server implements AutoCloseable {
         return open(table).reader();
     }
 
+    /** As by name, but never that of a later table of the name. */
+    public TableReader reader(TableState table) {
+        return tables.hosted(table.id()).reader();
+    }
+
     /** Returns the command's instant. After {@code unavailable} its outcome is unknown. */
     public long execute(String table, Command command) {
         return execute(table, command, Caller.PRESENT);

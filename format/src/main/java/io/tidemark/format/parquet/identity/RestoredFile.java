@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.identity;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * its digest, or for lack of one its size and footer, have been checked.
  */
 public final class RestoredFile extends ForwardingStore {
-    private record Checked(ParquetSource origin, String etag) {}
+    private record Checked(ParquetSource origin, String etag) implements CacheKey {}
 
-    private record Latest(ParquetSource origin) {}
+    private record Latest(ParquetSource origin) implements CacheKey {}
 
     private final ReadCache cache;
     private final ParquetSource source;

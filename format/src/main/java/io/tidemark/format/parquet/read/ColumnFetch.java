@@ -1,5 +1,7 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.Origin;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
@@ -18,9 +20,10 @@ final class ColumnFetch {
 
     private static final int FEW_ROWS_PER_PAGE = 8;
 
-    private record IndexKey(String location, int footerChecksum, long chunkStart) {}
+    /** A footer does not tell files apart: the same values in another order can have the same one. */
+    private record IndexKey(Origin origin, long chunkStart) implements CacheKey {}
 
-    private record DictionaryKey(IndexKey chunk) {}
+    private record DictionaryKey(Origin origin, long chunkStart) implements CacheKey {}
 
     private final OpenFile file;
     private final Chunk chunk;
@@ -38,7 +41,7 @@ final class ColumnFetch {
     ColumnFetch(OpenFile file, Chunk chunk) {
         this.file = file;
         this.chunk = chunk;
-        this.key = new IndexKey(file.stored().location(), file.footerChecksum(), chunk.start());
+        this.key = new IndexKey(file.origin(), chunk.start());
     }
 
     void requestIndex(RangeReads reads) {
@@ -63,7 +66,7 @@ final class ColumnFetch {
     void requestPages(int[] rows, RangeReads reads) {
         PageIndex pages = index();
         if (pages.starts()[0] > chunk.start()) {
-            dictionary = file.cache().ifPresent(new DictionaryKey(key));
+            dictionary = file.cache().ifPresent(dictionaryKey());
             dictionaryBytes = dictionary == null ? reads.add(chunk.start(), pages.starts()[0]) : null;
         }
         page.expectFewReads(
@@ -97,6 +100,10 @@ final class ColumnFetch {
         return cursor;
     }
 
+    private DictionaryKey dictionaryKey() {
+        return new DictionaryKey(file.origin(), chunk.start());
+    }
+
     private PageIndex loadIndex() {
         return indexBytes == null
                 ? PageIndex.scan(file.stored(), chunk, SCAN_WINDOW_BYTES)
@@ -112,9 +119,7 @@ final class ColumnFetch {
             }
             PlainValues read = stream.dictionary();
             dictionaryBytes = null;
-            dictionary = read == null
-                    ? null
-                    : file.cache().get(new DictionaryKey(key), () -> read, PlainValues::sizeInBytes);
+            dictionary = read == null ? null : file.cache().get(dictionaryKey(), () -> read, PlainValues::sizeInBytes);
         }
         return dictionary;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Origin;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.footer.Footer;
@@ -9,7 +10,7 @@ import io.tidemark.format.parquet.footer.StoredFile;
 public record OpenFile(
         StoredFile stored,
         long size,
-        int footerChecksum,
+        Origin origin,
         Footer footer,
         FileEnd end,
         Scheduler scheduler,
