@@ -3,7 +3,7 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidemark.store.minio.MinioServer;
+import io.tidemark.minio.MinioServer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
 package io.tidemark.node;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.client.warm.MadeUpRows;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -13,6 +12,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.part.MadeUpRows;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.FolderStore;
 import io.tidemark.store.s3.S3Errors;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -9,7 +10,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a step of a node's start while the store is out of reach or overloaded. If the store refuses, it fails. */
+/** Repeats a step of a node's start while the store is out of reach, overloaded or full. If the store refuses, it fails. */
 public final class StoreWait {
     /** Starts what {@code /health} says meanwhile. */
     public static final String WAITING = "Waiting for the store";
@@ -40,10 +41,10 @@ public final class StoreWait {
                 explain.accept("");
                 return result;
             } catch (TidemarkException e) {
-                if (!S3Errors.mayPass(e)) {
+                if (!S3Errors.mayPass(e) && !FolderStore.isFull(e)) {
                     throw e;
                 }
-                String reason = WAITING + ". If this goes on, check its address. " + e.getMessage();
+                String reason = WAITING + ". If this goes on, check its address and its free space. " + e.getMessage();
                 LOG.warn("{}", reason);
                 explain.accept(reason);
             }

@@ -8,10 +8,12 @@ import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.http.Tls;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,6 +137,16 @@ class SecurityTest {
         assertThat(forwarding.lookup("i", "{'equals': 1}").rows()).hasSize(2);
         assertThat(table.get("").ok().get("sequencer").asText()).isEqualTo(sequencer);
 
+        try (Socket probe = context.getSocketFactory()
+                .createSocket("127.0.0.1", URI.create(first).getPort())) {
+            probe.getOutputStream()
+                    .write("GET /health HTTP/1.1\r\nHost: 127.0.0.2\r\nConnection: close\r\n\r\n"
+                            .getBytes(StandardCharsets.UTF_8));
+            assertThat(probe.getInputStream())
+                    .as("a balancer's probe of an address that the certificate lacks")
+                    .asString(StandardCharsets.UTF_8)
+                    .startsWith("HTTP/1.1 200");
+        }
         assertThatThrownBy(() -> new Api(first).get("/health")).hasCauseInstanceOf(javax.net.ssl.SSLException.class);
         try (HttpTransport stranger =
                 new HttpTransport(new Security(Optional.of("other"), Optional.empty(), Optional.of(context)))) {

@@ -1,11 +1,13 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class FolderStore implements ObjectStore {
     /** The JDK keeps a direct buffer per thread that is as large as that thread's largest transfer. */
     static final int TRANSFER_BYTES = 256 * 1024;
+
+    private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded|File too large");
 
     private interface FileCall<T> {
         T run() throws IOException;
@@ -172,6 +177,12 @@ public final class FolderStore implements ObjectStore {
         return folder ? Locations.asFolder(uri) : uri;
     }
 
+    /** Whether a call failed for lack of space. The JDK tells that only in words. */
+    public static boolean isFull(TidemarkException failure) {
+        return failure.getCause() instanceof IOException cause
+                && NO_SPACE.matcher(String.valueOf(cause.getMessage())).find();
+    }
+
     private boolean write(String location, byte[] bytes, boolean replace) {
         return call("write", location, () -> {
             try (PendingFile file = new PendingFile(folders, own(location))) {
@@ -198,6 +209,9 @@ public final class FolderStore implements ObjectStore {
     }
 
     private static TidemarkException failure(String verb, String location, IOException cause) {
-        return ErrorCode.UNAVAILABLE.error("Cannot " + verb + " " + location + ": " + cause, cause);
+        String message = "Cannot " + verb + " " + location + ": " + cause;
+        return cause instanceof AccessDeniedException
+                ? new DeniedException(message, cause)
+                : ErrorCode.UNAVAILABLE.error(message, cause);
     }
 }

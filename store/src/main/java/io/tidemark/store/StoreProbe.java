@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tests at start-up what every commit rests on: that of all puts to one log slot exactly one lands, and that a listing
@@ -20,6 +22,7 @@ public final class StoreProbe {
     /** Kept on the same store as the logs. */
     static final String FOLDER = "probe/";
 
+    private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
     private static final int RACERS = 4;
     private static final int RACES = 2;
     /** An unordered store passes once in 720 times. */
@@ -42,7 +45,16 @@ public final class StoreProbe {
         } catch (MissingObjectException e) {
             throw refusal(store, "an object was missing right after it was written");
         } finally {
+            tidy(store, keys);
+        }
+    }
+
+    /** A few bytes left behind are no reason to keep a node from starting. */
+    private static void tidy(ObjectStore store, List<String> keys) {
+        try {
             store.delete(keys);
+        } catch (TidemarkException e) {
+            LOG.warn("Cleanup may fail in this store. {}", e.getMessage());
         }
     }
 

@@ -2,11 +2,14 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.s3.S3Errors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +32,7 @@ class S3BadRepliesTest {
     private static final Slice MIDDLE = new Slice("key", 1, 2);
 
     private final Deque<Reply> script = new ConcurrentLinkedDeque<>();
+    private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private volatile Headers lastRequest;
     private volatile int headStatus = 200;
     private HttpServer server;
@@ -40,8 +46,12 @@ class S3BadRepliesTest {
         server.start();
         System.setProperty("aws.accessKeyId", "test");
         System.setProperty("aws.secretAccessKey", "test");
-        store = Stores.openPlain(URI.create(
-                "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort()));
+        store = open("");
+    }
+
+    private ObjectStore open(String options) {
+        return Stores.openPlain(URI.create(
+                "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort() + options));
     }
 
     @AfterEach
@@ -52,6 +62,7 @@ class S3BadRepliesTest {
 
     private void answer(HttpExchange exchange) throws IOException {
         lastRequest = exchange.getRequestHeaders();
+        requests.add(lastRequest);
         exchange.getRequestBody().readAllBytes();
         Headers headers = exchange.getResponseHeaders();
         headers.set("Connection", "close");
@@ -137,5 +148,66 @@ class S3BadRepliesTest {
             upload.write(twoParts, 0, twoParts.length);
             assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", upload::finish);
         }
+    }
+
+    private static Reply xml(int status, String body) {
+        return new Reply(status, null, body.length(), body);
+    }
+
+    @Test
+    void aRefusalIsToldApartFromWhatMayPass() {
+        script.add(xml(403, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>"));
+        assertThatThrownBy(() -> store.read(MIDDLE))
+                .isInstanceOf(DeniedException.class)
+                .hasMessageContainingAll("s3://bucket/key", "Access Denied");
+        assertThatThrownBy(() -> store.put("key", new byte[1])).isInstanceOf(DeniedException.class);
+
+        script.addFirst(xml(403, "<Error><Code>QuotaExceeded</Code></Error>"));
+        assertThatThrownBy(() -> store.put("key", new byte[1]))
+                .isNotInstanceOf(DeniedException.class)
+                .matches(S3Errors::mayPass);
+    }
+
+    @Test
+    void oneKeysErrorIsRepeatedAndSparesTheOtherKeys() {
+        Reply oneFails = xml(
+                200,
+                "<DeleteResult><Error><Key>k0</Key><Code>InternalError</Code><Message>Oops</Message></Error></DeleteResult>");
+        Reply done = xml(200, "<DeleteResult/>");
+        script.addAll(List.of(oneFails, done));
+        store.delete(List.of("k0", "k1"));
+        assertThat(requests).hasSize(2);
+
+        script.clear();
+        script.addAll(List.of(oneFails, oneFails, oneFails, done));
+        List<String> twoRequests =
+                IntStream.range(0, 1001).mapToObj(i -> "k" + i).toList();
+        assertFails(
+                ErrorCode.UNAVAILABLE,
+                "1 of 1001 objects, such as s3://bucket/k0: Oops",
+                () -> store.delete(twoRequests));
+        assertThat(requests).hasSize(2 + 4);
+    }
+
+    @Test
+    void everyKindOfWriteAsksForTheAddressesEncryption() {
+        script.addAll(List.of(
+                EMPTY,
+                EMPTY,
+                xml(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"),
+                EMPTY));
+        try (ObjectStore encrypted = open("&sse=aws:kms&kms-key=alias/tables");
+                Upload upload = encrypted.upload("key")) {
+            encrypted.put("key", new byte[1]);
+            encrypted.putIfAbsent("key", new byte[1]);
+            upload.write(new byte[17 << 20], 0, 17 << 20);
+        }
+
+        assertThat(requests.subList(0, 3)).allSatisfy(headers -> {
+            assertThat(headers.getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
+            assertThat(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
+                    .isEqualTo("alias/tables");
+        });
+        assertFails(ErrorCode.INVALID, "sse=AES256", () -> open("&sse=rot13"));
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.store.minio.MinioServer;
+import io.tidemark.minio.MinioServer;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

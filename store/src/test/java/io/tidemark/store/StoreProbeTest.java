@@ -82,4 +82,18 @@ class StoreProbeTest {
         });
         assertThat(memory.list("", 9)).isEmpty();
     }
+
+    @Test
+    void aFailedDeleteDoesNotKeepANodeFromStarting() {
+        ObjectStore undeletable = new ForwardingStore(new MemoryStore()) {
+            @Override
+            public void delete(List<String> locations) {
+                throw ErrorCode.UNAVAILABLE.error("Cannot delete one key");
+            }
+        };
+        try (SystemScheduler threads = new SystemScheduler()) {
+            StoreProbe.check(undeletable, threads);
+        }
+        assertThat(undeletable.list(StoreProbe.FOLDER, 99)).isNotEmpty();
+    }
 }

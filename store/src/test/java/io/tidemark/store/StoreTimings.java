@@ -1,6 +1,6 @@
 package io.tidemark.store;
 
-import io.tidemark.store.minio.MinioServer;
+import io.tidemark.minio.MinioServer;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;

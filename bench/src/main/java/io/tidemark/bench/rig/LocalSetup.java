@@ -1,9 +1,9 @@
 package io.tidemark.bench.rig;
 
+import io.tidemark.minio.MinioServer;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import io.tidemark.store.StoreConfig;
-import io.tidemark.store.minio.MinioServer;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Deque;

@@ -1,6 +1,7 @@
 package io.tidemark.client.warm;
 
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.part.MadeUpRows;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.GracefulHandler;
@@ -82,6 +83,8 @@ public final class HttpServer implements AutoCloseable {
         if (security.serverTls().isPresent()) {
             tls = new SslContextFactory.Server();
             tls.setSslContext(security.serverTls().get());
+            // There is one certificate, which clients check. Balancers probe by an address that it does not name.
+            http.addCustomizer(new SecureRequestCustomizer(false));
         }
         ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
         connector.setHost(address.getAddress().getHostAddress());

@@ -5,24 +5,38 @@ import io.tidemark.core.TidemarkException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place on S3, written {@code s3://bucket/key?endpoint=URL}. As in other S3 tools, the key is taken letter for letter
+ * A place on S3, written {@code s3://bucket/key?endpoint=URL&sse=KIND&kms-key=KEY}. As in other S3 tools, the key is taken letter for letter
  * and never percent-decoded.
  */
-public record S3Address(String bucket, String key, @Nullable URI endpoint) {
-    private static final Pattern FORM =
-            Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]*)(?:/([^?]*))?(?:\\?endpoint=([^&]+))?");
+public record S3Address(
+        String bucket,
+        String key,
+        @Nullable URI endpoint,
+        @Nullable Encryption encryption) {
+    private static final String OPTION = "(?:endpoint|sse|kms-key)=[^&]+";
+    private static final Pattern FORM = Pattern.compile(
+            "s3://([A-Za-z0-9][A-Za-z0-9._-]*)(?:/([^?]*))?(?:\\?(" + OPTION + "(?:&" + OPTION + ")*))?");
+
+    public S3Address(String bucket, String key, @Nullable URI endpoint) {
+        this(bucket, key, endpoint, null);
+    }
 
     public static S3Address parse(String uri) {
         Matcher parts = FORM.matcher(uri);
         if (!parts.matches()) {
-            throw invalid(uri, "write it as s3://bucket/key, or for a store s3://bucket/prefix?endpoint=URL");
+            throw invalid(
+                    uri,
+                    "write it as s3://bucket/key, or for a store s3://bucket/prefix?endpoint=URL&sse=KIND&kms-key=KEY, where each option may be left out");
         }
         String key = Objects.requireNonNullElse(parts.group(2), "");
         // Some stores and proxies resolve these, which would give one object two names.
@@ -30,8 +44,22 @@ public record S3Address(String bucket, String key, @Nullable URI endpoint) {
         if (framed.contains("//") || framed.contains("/./") || framed.contains("/../") || key.contains("\\")) {
             throw invalid(uri, "its names must not be empty, '.' or '..', or hold a backslash");
         }
-        String endpoint = parts.group(3);
-        return new S3Address(parts.group(1), key, endpoint == null ? null : parseEndpoint(endpoint));
+        Map<String, String> options = new HashMap<>();
+        for (String option :
+                parts.group(3) == null ? new String[0] : parts.group(3).split("&", -1)) {
+            String[] pair = option.split("=", 2);
+            if (options.put(pair[0], pair[1]) != null) {
+                throw invalid(uri, "it gives " + pair[0] + " twice");
+            }
+        }
+        String endpoint = options.remove("endpoint");
+        return new S3Address(
+                parts.group(1),
+                key,
+                endpoint == null ? null : parseEndpoint(endpoint),
+                options.isEmpty()
+                        ? null
+                        : Encryption.parse(options.getOrDefault("sse", "aws:kms"), options.get("kms-key")));
     }
 
     static URI parseEndpoint(String text) {
@@ -51,17 +79,24 @@ public record S3Address(String bucket, String key, @Nullable URI endpoint) {
 
     /** The same place with a key that is empty or ends in a slash. */
     public S3Address asFolder() {
-        return key.isEmpty() || key.endsWith("/") ? this : new S3Address(bucket, key + "/", endpoint);
+        return key.isEmpty() || key.endsWith("/") ? this : new S3Address(bucket, key + "/", endpoint, encryption);
     }
 
-    /** The URI without its endpoint. */
+    /** The URI without its options. */
     public String location() {
         return "s3://" + bucket + "/" + key;
     }
 
     @Override
     public String toString() {
-        return location() + (endpoint == null ? "" : "?endpoint=" + endpoint);
+        StringJoiner options = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (endpoint != null) {
+            options.add("endpoint=" + endpoint);
+        }
+        if (encryption != null) {
+            options.add(encryption.toString());
+        }
+        return location() + options;
     }
 
     private static TidemarkException invalid(String uri, String advice) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.core.ErrorCode;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.InstanceProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -37,9 +39,10 @@ public final class S3Clients {
                         .orElse(null);
     }
 
-    public static S3Client create(@Nullable URI givenEndpoint) {
+    static S3Client create(S3Address place) {
+        URI endpoint = endpointOrDefault(place.endpoint());
         S3ClientBuilder builder = S3Client.builder()
-                .region(region())
+                .region(region(endpoint == null))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(MAX_CONNECTIONS)
                         .connectionTimeout(Duration.ofSeconds(3))
@@ -51,9 +54,10 @@ public final class S3Clients {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .putAuthScheme(new ChecksummedPayloadScheme())
-                .overrideConfiguration(configuration ->
-                        configuration.retryStrategy(retries()).addExecutionInterceptor(new DropRefusedConnection()));
-        URI endpoint = endpointOrDefault(givenEndpoint);
+                .overrideConfiguration(configuration -> {
+                    configuration.retryStrategy(retries()).addExecutionInterceptor(new DropRefusedConnection());
+                    Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
+                });
         return endpoint == null
                 ? builder.crossRegionAccessEnabled(true).build()
                 : builder.endpointOverride(endpoint).forcePathStyle(true).build();
@@ -71,13 +75,17 @@ public final class S3Clients {
                 .build();
     }
 
-    /** Skips the SDK's slow look-up of instance metadata: AWS redirects to a bucket's region, and others ignore it. */
-    private static Region region() {
+    /** On AWS a guess would send requests to a region that the network or the law may rule out. Other stores ignore it. */
+    private static Region region(boolean onAws) {
         try {
-            return new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
+            return new AwsRegionProviderChain(
+                            new SystemSettingsRegionProvider(),
+                            new AwsProfileRegionProvider(),
+                            () -> variable("AWS_DEFAULT_REGION").map(Region::of).orElse(null),
+                            onAws ? new InstanceProfileRegionProvider() : () -> Region.US_EAST_1)
                     .getRegion();
         } catch (SdkClientException e) {
-            return variable("AWS_DEFAULT_REGION").map(Region::of).orElse(Region.US_EAST_1);
+            throw ErrorCode.INVALID.error("Cannot tell which AWS region to use. Set AWS_REGION.", e);
         }
     }
 

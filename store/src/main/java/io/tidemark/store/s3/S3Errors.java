@@ -1,9 +1,11 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
+import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -19,17 +21,23 @@ public final class S3Errors {
         try {
             return request.get();
         } catch (SdkException | UncheckedIOException e) {
-            throw ErrorCode.UNAVAILABLE.error("Cannot " + verb + " " + object + ": " + e.getMessage(), e);
+            String message = "Cannot " + verb + " " + object + ": " + e.getMessage();
+            throw e instanceof S3Exception reply && denies(reply)
+                    ? new DeniedException(message, e)
+                    : ErrorCode.UNAVAILABLE.error(message, e);
         }
     }
 
-    /** Whether the store was out of reach or overloaded, rather than refusing the credentials, the bucket or its certificate. */
+    /** Whether the store was out of reach, overloaded or full, rather than refusing the credentials, the bucket or its certificate. */
     public static boolean mayPass(Throwable failure) {
         boolean fromSdk = false;
         boolean unreachable = false;
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SdkServiceException reply) {
-                return reply.isThrottlingException() || reply.statusCode() >= 500 || hasTimedOut(reply);
+                return reply.isThrottlingException()
+                        || reply.statusCode() >= 500
+                        || hasTimedOut(reply)
+                        || isOverQuota(reply);
             }
             if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
                 return false;
@@ -44,8 +52,25 @@ public final class S3Errors {
         return reply.statusCode() == 408 || (reply instanceof S3Exception s3 && hasCode(s3, "RequestTimeout"));
     }
 
+    private static boolean denies(S3Exception reply) {
+        return !isOverQuota(reply)
+                && (reply.statusCode() == 401
+                        || reply.statusCode() == 403
+                        || hasCode(reply, "NoSuchBucket")
+                        || (codeOf(reply).startsWith("KMS.") && !mayPass(reply)));
+    }
+
+    private static boolean isOverQuota(SdkServiceException reply) {
+        return reply instanceof S3Exception s3 && codeOf(s3).endsWith("QuotaExceeded");
+    }
+
     static boolean hasCode(S3Exception failure, String code) {
-        return failure.awsErrorDetails() != null
-                && code.equals(failure.awsErrorDetails().errorCode());
+        return code.equals(codeOf(failure));
+    }
+
+    private static String codeOf(S3Exception failure) {
+        return failure.awsErrorDetails() == null
+                ? ""
+                : Objects.requireNonNullElse(failure.awsErrorDetails().errorCode(), "");
     }
 }

@@ -12,6 +12,8 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -25,6 +27,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** A store below a prefix of an S3 bucket. It also reads {@code s3:} URIs, from the same endpoint. */
 public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
+    private static final int DELETE_ATTEMPTS = 3;
     static final int PRECONDITION_FAILED = 412;
 
     private final S3Address root;
@@ -34,7 +37,7 @@ public final class S3Store implements ObjectStore {
 
     public S3Store(S3Address root) {
         this.root = root.asFolder();
-        this.client = S3Clients.create(root.endpoint());
+        this.client = S3Clients.create(root);
         this.reads = new S3Reads(client);
         URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
         this.remoteHost = endpoint == null
@@ -134,20 +137,32 @@ public final class S3Store implements ObjectStore {
                 .map(location ->
                         ObjectIdentifier.builder().key(own(location).key()).build())
                 .toList();
+        List<S3Error> errors = new ArrayList<>();
         for (int start = 0; start < keys.size(); start += KEYS_PER_REQUEST) {
-            List<ObjectIdentifier> batch = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST));
-            DeleteObjectsResponse reply = S3Errors.call(
-                    "delete from",
-                    root,
-                    () -> client.deleteObjects(request -> request.bucket(root.bucket())
-                            .delete(all -> all.objects(batch).quiet(true))));
-            for (S3Error error : reply.errors()) {
-                if (!"NoSuchKey".equals(error.code())) {
-                    throw ErrorCode.UNAVAILABLE.error(
-                            "Cannot delete s3://" + root.bucket() + "/" + error.key() + ": " + error.message());
-                }
-            }
+            errors.addAll(deleteTogether(
+                    keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST)), DELETE_ATTEMPTS));
         }
+        if (!errors.isEmpty()) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Cannot delete " + errors.size() + " of " + keys.size() + " objects, such as s3://" + root.bucket()
+                            + "/" + errors.get(0).key() + ": " + errors.get(0).message());
+        }
+    }
+
+    /** Returns the errors that are left. The SDK does not repeat those of single keys. */
+    private List<S3Error> deleteTogether(List<ObjectIdentifier> keys, int attempts) {
+        DeleteObjectsResponse reply = S3Errors.call(
+                "delete from",
+                root,
+                () -> client.deleteObjects(request -> request.bucket(root.bucket())
+                        .delete(all -> all.objects(keys).quiet(true))));
+        List<S3Error> errors = reply.errors().stream()
+                .filter(error -> !"NoSuchKey".equals(error.code()))
+                .toList();
+        Set<String> failed = errors.stream().map(S3Error::key).collect(Collectors.toSet());
+        List<ObjectIdentifier> again =
+                keys.stream().filter(key -> failed.contains(key.key())).toList();
+        return again.isEmpty() || attempts == 1 ? errors : deleteTogether(again, attempts - 1);
     }
 
     @Override

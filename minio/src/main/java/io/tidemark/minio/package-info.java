@@ -1,2 +1,2 @@
 /** A local MinIO that stands in for S3 in tests and benchmarks. */
-package io.tidemark.store.minio;
+package io.tidemark.minio;

@@ -1,8 +1,6 @@
-package io.tidemark.store.minio;
+package io.tidemark.minio;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.store.s3.S3Address;
-import io.tidemark.store.s3.S3Clients;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -21,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -106,13 +105,17 @@ public final class MinioServer implements AutoCloseable {
 
     /** Makes the bucket unless it exists, and returns its address with the endpoint. */
     public URI createBucket(String name) {
-        try (S3Client client = S3Clients.create(endpoint)) {
+        try (S3Client client = S3Client.builder()
+                .region(Region.US_EAST_1)
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                .build()) {
             if (client.listBuckets().buckets().stream()
                     .noneMatch(bucket -> bucket.name().equals(name))) {
                 client.createBucket(create -> create.bucket(name));
             }
         }
-        return URI.create(new S3Address(name, "", endpoint).toString());
+        return URI.create("s3://" + name + "/?endpoint=" + endpoint);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.tidemark.client.warm;
+package io.tidemark.format.part;
 
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
