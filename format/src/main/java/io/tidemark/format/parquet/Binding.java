@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param byFieldId match by field id, or else by name
  * @param constants by column id, as text: values that a partitioned table keeps outside its files
  * @param quirk why Iceberg readers would see other values in the file, if they would
+ * @param revision of the rules under which the file was taken in. Its index entries follow them, so its reads must too.
  */
 public record Binding(
         boolean byFieldId,
         Map<Integer, String> constants,
-        @Nullable String quirk) {
+        @Nullable String quirk,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+    /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
+    public static final int REVISION = 1;
+
     public static final Binding BY_FIELD_ID = new Binding(true, Map.of());
     public static final Binding BY_NAME = new Binding(false, Map.of());
 
@@ -23,6 +29,10 @@ public record Binding(
     }
 
     public Binding(boolean byFieldId, Map<Integer, String> constants) {
-        this(byFieldId, constants, null);
+        this(byFieldId, constants, null, 0);
+    }
+
+    Binding inspected(@Nullable String foundQuirk) {
+        return new Binding(byFieldId, constants, foundQuirk, REVISION);
     }
 }

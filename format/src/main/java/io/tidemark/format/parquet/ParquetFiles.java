@@ -46,7 +46,7 @@ public final class ParquetFiles {
         this.cache = cache;
     }
 
-    /** Takes a file in place, by its footer alone and by column name. Throws {@code invalid} if it does not fit. */
+    /** Takes a file in place, by column name. Throws {@code invalid} if it does not fit. */
     public ParquetSource inspect(String location, Schema schema) {
         return inspect(location, schema, Binding.BY_NAME);
     }
@@ -54,8 +54,11 @@ public final class ParquetFiles {
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
         return asInput(location, () -> {
-            Inspected file = inspectForeign(location, binding);
-            List<String> extra = checkFit(file, schema).unusedFields();
+            Inspected file = inspectForeign(location, binding.inspected(null));
+            Projection projection = new Projection(
+                    location, file.footer().schema(), file.source().binding(), schema.columns());
+            ParquetSource source = checkValues(file, schema, projection);
+            List<String> extra = projection.unusedFields();
             if (!extra.isEmpty() && !binding.byFieldId()) {
                 throw new DamagedObjectException(
                         location,
@@ -63,7 +66,7 @@ public final class ParquetFiles {
                                 + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))
                                 + ". Write the file without it, or add a new column to the table first.");
             }
-            return withQuirk(file, schema);
+            return source;
         });
     }
 
@@ -151,20 +154,13 @@ public final class ParquetFiles {
         return new Inspected(source, footer, metadata);
     }
 
-    private static ParquetSource withQuirk(Inspected file, Schema schema) {
+    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection) {
         ParquetSource source = file.source();
         Binding binding = source.binding();
-        return Quirks.find(file.footer().schema().fields(), schema.columns(), binding.byFieldId())
-                .map(quirk -> source.withBinding(new Binding(binding.byFieldId(), binding.constants(), quirk)))
-                .orElse(source);
-    }
-
-    private static Projection checkFit(Inspected file, Schema schema) {
-        String location = file.source().location();
-        Projection projection =
-                new Projection(location, file.footer().schema(), file.source().binding(), schema.columns());
-        StatisticsCheck.check(location, file.metadata(), projection);
-        return projection;
+        String ofValues = ValueCheck.run(stored(source), file.footer(), file.metadata(), projection);
+        return source.withBinding(
+                binding.inspected(Quirks.find(file.footer().schema().fields(), schema.columns(), binding.byFieldId())
+                        .orElse(ofValues)));
     }
 
     /** A flaw in a file that is only being offered is the caller's mistake, not damage to a table. */

@@ -16,42 +16,56 @@ import java.util.stream.IntStream;
  * a file has them, matches names in their exact letter case, and converts fewer types.
  */
 final class Quirks {
-    private static final Set<Kind> UNKNOWN_TO_ICEBERG =
-            Set.of(Kind.UINT32, Kind.UINT64, Kind.FLOAT16, Kind.NANOS, Kind.ALWAYS_NULL);
+    private static final Set<Kind> MISREAD = Set.of(
+            Kind.UINT32,
+            Kind.UINT64,
+            Kind.FLOAT16,
+            Kind.MILLIS,
+            Kind.NANOS,
+            Kind.TIME_MILLIS,
+            Kind.TIME_MICROS,
+            Kind.TIME_NANOS,
+            Kind.ALWAYS_NULL);
 
-    private Quirks() {}
+    private final boolean byFieldId;
+    private final boolean hasIds;
 
-    static Optional<String> find(List<FileField> fields, List<Column> columns, boolean byFieldId) {
-        boolean hasIds = fields.stream().anyMatch(field -> field.id() != null);
-        return byFieldId ? Optional.empty() : inStruct(fields, columns, hasIds);
+    private Quirks(boolean byFieldId, boolean hasIds) {
+        this.byFieldId = byFieldId;
+        this.hasIds = hasIds;
     }
 
-    private static Optional<String> inStruct(List<FileField> fields, List<Column> columns, boolean hasIds) {
+    static Optional<String> find(List<FileField> fields, List<Column> columns, boolean byFieldId) {
+        return new Quirks(byFieldId, fields.stream().anyMatch(field -> field.id() != null)).inStruct(fields, columns);
+    }
+
+    private Optional<String> inStruct(List<FileField> fields, List<Column> columns) {
         return fields.stream()
                 .flatMap(field -> columns.stream()
-                        .filter(column -> column.name().equalsIgnoreCase(field.name()))
+                        .filter(column -> byFieldId
+                                ? Objects.equals(field.id(), column.id())
+                                : column.name().equalsIgnoreCase(field.name()))
                         .flatMap(column -> (hasIds || column.name().equals(field.name())
-                                        ? inField(field, column, hasIds)
+                                        ? inField(field, column)
                                         : Optional.of("'" + column.name() + "' is in another letter case"))
                                 .stream()))
                 .findFirst();
     }
 
-    private static Optional<String> inField(FileField field, Column column, boolean hasIds) {
+    private Optional<String> inField(FileField field, Column column) {
         if (hasIds && !Objects.equals(field.id(), column.id())) {
             return Optional.of("'" + column.name() + "' has another field id");
         }
         List<Column> inner = Types.children(column.type());
         return switch (field.shape()) {
-            case STRUCT -> inStruct(field.children(), inner, hasIds);
+            case STRUCT -> inStruct(field.children(), inner);
             case LIST, MAP ->
                 IntStream.range(0, inner.size())
-                        .mapToObj(i -> inField(field.children().get(i), inner.get(i), hasIds))
+                        .mapToObj(i -> inField(field.children().get(i), inner.get(i)))
                         .flatMap(Optional::stream)
                         .findFirst();
             case FLAT ->
-                UNKNOWN_TO_ICEBERG.contains(field.firstLeaf().meaning().kind())
-                                || !promotes(field.type(), column.type())
+                MISREAD.contains(field.firstLeaf().meaning().kind()) || !promotes(field.type(), column.type())
                         ? Optional.of("'" + column.name() + "' is stored as another type")
                         : Optional.empty();
         };

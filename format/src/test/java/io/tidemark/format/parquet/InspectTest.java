@@ -112,12 +112,15 @@ class InspectTest {
     }
 
     @Test
-    void narrowsOnlyWhenStatisticsShowAFit() throws IOException {
+    void narrowsOnlyWhenTheValuesFit() throws IOException {
         write("required int64 id;", row -> row.append("id", 5L));
         assertRow(Fixture.schema("id int"), 5);
 
         writeWithoutStatistics("required int64 id;", row -> row.append("id", 5L));
-        assertRefused("no statistics show that it fits int", "id int");
+        assertRow(Fixture.schema("id int"), 5);
+
+        writeWithoutStatistics("required int64 id;", row -> row.append("id", 1L << 40));
+        assertRefused("does not fit int", "id int");
     }
 
     @Test
@@ -135,15 +138,22 @@ class InspectTest {
     }
 
     @Test
-    void whatTheFooterHidesIsAnErrorWhenRead() throws IOException {
-        write("required int64 at (TIMESTAMP(NANOS,true));", row -> row.append("at", 1_001L));
-        assertRefused("finer than a microsecond", "at timestamptz");
+    void whatTheFooterHidesIsRefusedToo() throws IOException {
+        writeWithoutStatistics("optional int32 id; required int32 n;", row -> row.append("n", 1));
+        assertRefused("column 'id' has nulls", "id int required", "n int");
 
+        write("required binary s;", row -> row.append("s", Binary.fromConstantByteArray(new byte[] {(byte) 0xFF})));
+        assertRefused("not UTF-8", "s string");
+    }
+
+    @Test
+    void whatAnEarlierReleaseLetInIsAnErrorWhenRead() throws IOException {
         writeWithoutStatistics(
                 "required int64 at (TIMESTAMP(NANOS,true)); optional int32 id; required binary s;",
                 row -> row.append("at", 1_001L).append("s", Binary.fromConstantByteArray(new byte[] {(byte) 0xFF})));
         Schema schema = Fixture.schema("at timestamptz", "id int required", "s string");
-        ParquetReader reader = fixture.files.open(fixture.files.inspect(NAME, schema));
+        ParquetReader reader =
+                fixture.files.open(fixture.files.inspect(NAME, Fixture.schema("at long", "id int", "s binary")));
         List<String> problems = List.of("finer than a microsecond", "a row is null", "not UTF-8");
         for (int i = 0; i < problems.size(); i++) {
             List<Column> column = schema.columns().subList(i, i + 1);

@@ -16,6 +16,10 @@ public record Leaf(
         Meaning meaning,
         int maxDefinition,
         int maxRepetition) {
+    public Leaf withoutTimeUnit() {
+        return new Leaf(index, path, physical, width, meaning.withoutTimeUnit(), maxDefinition, maxRepetition);
+    }
+
     public String name() {
         return String.join(".", path);
     }

@@ -29,11 +29,23 @@ public record Meaning(Kind kind, Type type) {
         MICROS,
         NANOS,
         INT96,
+        TIME_MILLIS,
+        TIME_MICROS,
+        TIME_NANOS,
         DECIMAL,
         TEXT,
         BYTES,
         UUID,
         ALWAYS_NULL
+    }
+
+    /** The same, but a time of day is only the integer that stores it. */
+    public Meaning withoutTimeUnit() {
+        return switch (kind) {
+            case TIME_MILLIS -> new Meaning(Kind.INT32, type);
+            case TIME_MICROS, TIME_NANOS -> new Meaning(Kind.INT64, type);
+            default -> this;
+        };
     }
 
     /** An annotation that is unknown, or wrong for its physical type, is ignored, as the specification asks. */
@@ -57,7 +69,7 @@ public record Meaning(Kind kind, Type type) {
                 : converted == ConvertedType.UINT_32 || converted == ConvertedType.UINT_64;
         return switch (physical) {
             case BOOLEAN -> new Meaning(Kind.BOOLEAN, Type.Primitive.BOOLEAN);
-            case INT32 -> int32(logical.isSetDATE() || converted == ConvertedType.DATE, unsigned);
+            case INT32 -> int32(logical, converted, unsigned);
             case INT64 ->
                 unsigned ? new Meaning(Kind.UINT64, new Type.Decimal(UINT64_DIGITS, 0)) : int64(logical, converted);
             case INT96 -> new Meaning(Kind.INT96, Type.Primitive.TIMESTAMPTZ);
@@ -79,8 +91,11 @@ public record Meaning(Kind kind, Type type) {
         return new Meaning(Kind.DECIMAL, new Type.Decimal(precision, scale));
     }
 
-    private static Meaning int32(boolean date, boolean unsigned) {
-        if (date) {
+    private static Meaning int32(LogicalType logical, @Nullable ConvertedType converted, boolean unsigned) {
+        if (logical.isSetTIME() ? logical.getTIME().getUnit().isSetMILLIS() : converted == ConvertedType.TIME_MILLIS) {
+            return new Meaning(Kind.TIME_MILLIS, Type.Primitive.INT);
+        }
+        if (logical.isSetDATE() || converted == ConvertedType.DATE) {
             return new Meaning(Kind.DATE, Type.Primitive.DATE);
         }
         return unsigned ? new Meaning(Kind.UINT32, Type.Primitive.LONG) : new Meaning(Kind.INT32, Type.Primitive.INT);
@@ -101,7 +116,13 @@ public record Meaning(Kind kind, Type type) {
             Kind unit = converted == ConvertedType.TIMESTAMP_MILLIS ? Kind.MILLIS : Kind.MICROS;
             return new Meaning(unit, Type.Primitive.TIMESTAMPTZ);
         }
-        return new Meaning(Kind.INT64, Type.Primitive.LONG);
+        if (logical.isSetTIME() && logical.getTIME().getUnit().isSetNANOS()) {
+            return new Meaning(Kind.TIME_NANOS, Type.Primitive.LONG);
+        }
+        boolean timeOfDay = logical.isSetTIME()
+                ? logical.getTIME().getUnit().isSetMICROS()
+                : converted == ConvertedType.TIME_MICROS;
+        return new Meaning(timeOfDay ? Kind.TIME_MICROS : Kind.INT64, Type.Primitive.LONG);
     }
 
     private static Meaning byteArray(LogicalType logical, @Nullable ConvertedType converted) {

@@ -123,7 +123,8 @@ public final class Projection {
             throw wrongType(column, field, name);
         }
         if (!type.nested()) {
-            Conversion conversion = Conversions.of(field.firstLeaf(), type);
+            Leaf leaf = field.firstLeaf();
+            Conversion conversion = Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
             if (conversion == null) {
                 throw wrongType(column, field, name);
             }
@@ -160,7 +161,14 @@ public final class Projection {
     private DamagedObjectException wrongType(Column column, FileField field, String name) {
         return new DamagedObjectException(
                 location,
-                "column '" + name + "' is " + Types.name(field.type()) + " in the file, but "
-                        + Types.name(column.type()) + " in the table");
+                "column '" + name + "' is " + describe(field) + " in the file, but " + Types.name(column.type())
+                        + " in the table");
+    }
+
+    private static String describe(FileField field) {
+        return field.shape() == Shape.FLAT
+                        && Conversions.isTimeOfDay(field.firstLeaf().meaning().kind())
+                ? "a time of day (a long holds any unit as microseconds, an int only milliseconds)"
+                : Types.name(field.type());
     }
 }

@@ -28,7 +28,7 @@ public final class Conversions {
             case BINARY -> kind == Kind.TEXT || unannotated ? BytesConversion.BINARY : null;
             case UUID ->
                 kind == Kind.UUID || (unannotated && leaf.width() == 2 * Long.BYTES) ? new UuidConversion() : null;
-            case INT, LONG -> isInteger(kind) ? new IntegralConversion(kind, primitive) : nanoseconds(kind, primitive);
+            case INT, LONG -> isInteger(kind) ? new IntegralConversion(kind, primitive) : timeAsNumber(kind, primitive);
             case DATE, BOOLEAN -> leaf.meaning().type() == type ? new IntegralConversion(kind, primitive) : null;
             case TIMESTAMP, TIMESTAMPTZ -> isTime(kind) ? new IntegralConversion(kind, primitive) : null;
             case FLOAT -> kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(false) : null;
@@ -51,9 +51,19 @@ public final class Conversions {
                 : type == Type.Primitive.LONG && stored instanceof Type.Decimal;
     }
 
-    /** The way to keep times that are finer than a table's microseconds. */
-    private static @Nullable Conversion nanoseconds(Kind kind, Type.Primitive type) {
-        return kind == Kind.NANOS && type == Type.Primitive.LONG ? new IntegralConversion(Kind.INT64, type) : null;
+    public static boolean isTimeOfDay(Kind kind) {
+        return kind == Kind.TIME_MILLIS || kind == Kind.TIME_MICROS || kind == Kind.TIME_NANOS;
+    }
+
+    /** Each type has one unit for times of day. Timestamps that are finer than microseconds can be kept as nanoseconds. */
+    private static @Nullable Conversion timeAsNumber(Kind kind, Type.Primitive type) {
+        if (type == Type.Primitive.INT) {
+            return kind == Kind.TIME_MILLIS ? new IntegralConversion(Kind.INT32, type) : null;
+        }
+        if (kind == Kind.NANOS) {
+            return new IntegralConversion(Kind.INT64, type);
+        }
+        return isTimeOfDay(kind) || kind == Kind.INT96 ? new IntegralConversion(kind, type) : null;
     }
 
     private static int wholeDigits(Type type) {

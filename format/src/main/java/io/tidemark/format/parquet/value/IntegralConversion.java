@@ -5,6 +5,7 @@ import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.Type;
+import java.time.Duration;
 import java.time.LocalDate;
 
 /** Everything that passes through a long: integers, booleans, days and microseconds. */
@@ -43,13 +44,22 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             case UINT32 -> Integer.toUnsignedLong(LittleEndian.getInt(bytes, start));
             case UINT64 -> signed(LittleEndian.getLong(bytes, start));
             case MILLIS -> Math.multiplyExact(LittleEndian.getLong(bytes, start), THOUSAND);
-            case NANOS -> micros(LittleEndian.getLong(bytes, start));
-            // Spark lets this sum overflow when it writes the latest times, so overflowing again restores them.
+            case TIME_MILLIS -> LittleEndian.getInt(bytes, start) * THOUSAND;
+            case NANOS, TIME_NANOS -> micros(LittleEndian.getLong(bytes, start));
             case INT96 ->
-                (LittleEndian.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970) * MICROS_PER_DAY
-                        + micros(LittleEndian.getLong(bytes, start));
+                int96(
+                        LittleEndian.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970,
+                        LittleEndian.getLong(bytes, start));
             default -> LittleEndian.getLong(bytes, start);
         };
+    }
+
+    private long int96(long days, long nanos) {
+        if (type == Type.Primitive.LONG) {
+            return Duration.ofDays(days).plusNanos(nanos).toNanos();
+        }
+        // Spark lets this sum overflow when it writes the latest times, so overflowing again restores them.
+        return days * MICROS_PER_DAY + micros(nanos);
     }
 
     private static long signed(long unsigned) {

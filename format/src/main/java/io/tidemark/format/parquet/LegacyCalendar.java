@@ -1,0 +1,67 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.format.parquet.footer.Meaning;
+import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.schema.Type;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hive, Spark 2, and later Sparks in legacy mode count early days in the Julian calendar, and early times with Java's old
+ * zone offsets. Parquet's readers take the same numbers for other days.
+ */
+final class LegacyCalendar {
+    private static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
+    private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
+    private static final String SPARK = "org.apache.spark.";
+    private static final Pattern RELEASE = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})");
+    private static final Set<String> UTC = Set.of("UTC", "Etc/UTC", "GMT", "Z");
+
+    private final Map<String, String> notes = new HashMap<>();
+
+    LegacyCalendar(FileMetaData metadata) {
+        for (KeyValue note : Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
+            notes.put(note.getKey(), Objects.requireNonNullElse(note.getValue(), ""));
+        }
+    }
+
+    /** The earliest time that means the same to everyone, or null if all of the column's do. */
+    @Nullable
+    Instant safeFrom(Meaning meaning) {
+        boolean date = meaning.kind() == Kind.DATE;
+        // Spark has never shifted its timestamps with no zone.
+        if (!date && meaning.type() != Type.Primitive.TIMESTAMPTZ) {
+            return null;
+        }
+        boolean int96 = meaning.kind() == Kind.INT96;
+        boolean bySpark = int96
+                ? notes.containsKey(SPARK + "legacyINT96") || isSparkBefore(3, 1)
+                : notes.containsKey(SPARK + "legacyDateTime") || isSparkBefore(3, 0);
+        boolean byHive = "false".equals(notes.get("writer.date.proleptic")) && (date || int96);
+        if (!bySpark && !byHive) {
+            return null;
+        }
+        String zone = notes.getOrDefault(bySpark ? SPARK + "timeZone" : "writer.time.zone", "");
+        return date || UTC.contains(zone) ? FIRST_GREGORIAN_DAY : ZONE_RULES_AGREE;
+    }
+
+    private boolean isSparkBefore(int... release) {
+        Matcher version = RELEASE.matcher(notes.getOrDefault(SPARK + "version", ""));
+        if (!version.lookingAt()) {
+            // The earliest releases left only their schema.
+            return notes.containsKey(SPARK + "sql.parquet.row.metadata");
+        }
+        int[] writer = {Integer.parseInt(version.group(1)), Integer.parseInt(version.group(2))};
+        return Arrays.compare(writer, release) < 0;
+    }
+}

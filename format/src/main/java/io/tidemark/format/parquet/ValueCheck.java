@@ -1,0 +1,158 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.footer.Footer;
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.read.ChunkValues;
+import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.parquet.value.Conversion;
+import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a file with a value that its table cannot hold, or that its writer meant otherwise. Statistics settle that for
+ * most columns, and the others are read. Statistics never decide which rows a query reads.
+ */
+final class ValueCheck {
+    private static final Instant FIRST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
+    private static final Instant LAST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
+    private static final String HAS_NULLS = "has nulls, but the table requires a value";
+
+    private final StoredFile file;
+    private final LegacyCalendar calendar;
+    private @Nullable String quirk;
+
+    private ValueCheck(StoredFile file, FileMetaData metadata) {
+        this.file = file;
+        this.calendar = new LegacyCalendar(metadata);
+    }
+
+    /** Returns the {@link Quirks quirk} that only the values show, if there is one. */
+    static @Nullable String run(StoredFile file, Footer footer, FileMetaData metadata, Projection projection) {
+        ValueCheck check = new ValueCheck(file, metadata);
+        List<RowGroup> groups = metadata.getRow_groups().stream()
+                .filter(group -> group.getNum_rows() > 0)
+                .toList();
+        for (Projection.Source source : projection.sources()) {
+            Column column = source.column();
+            int leaf = source.leaf().index();
+            for (int i = 0; column != null && i < groups.size(); i++) {
+                Statistics statistics =
+                        groups.get(i).getColumns().get(leaf).getMeta_data().getStatistics();
+                check.chunk(
+                        footer.groups().get(i).chunks().get(leaf),
+                        Objects.requireNonNullElseGet(statistics, Statistics::new),
+                        column.type(),
+                        source.neverNull());
+            }
+        }
+        return check.quirk;
+    }
+
+    private void chunk(Chunk chunk, Statistics statistics, Type type, boolean neverNull) {
+        Leaf leaf = chunk.leaf();
+        Kind kind = leaf.meaning().kind();
+        if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
+            throw refuse(leaf, HAS_NULLS);
+        }
+        if (statistics.getNull_count() == chunk.values()) {
+            return;
+        }
+        Instant safeFrom = calendar.safeFrom(leaf.meaning());
+        boolean boundsMatter = Conversions.narrows(leaf, type) || kind == Kind.MILLIS || safeFrom != null;
+        boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
+        boolean mustRead = (boundsMatter && !bounded)
+                || anyValueCanFail(kind, type)
+                || (neverNull && leaf.maxDefinition() > 0 && !statistics.isSetNull_count());
+        if (!mustRead && !boundsMatter) {
+            return;
+        }
+        Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, type));
+        ChunkValues.Visitor check = (bytes, start, length) -> {
+            Object value = convert(leaf, type, conversion, bytes, start, length);
+            if (safeFrom != null || kind == Kind.INT96) {
+                checkTime(leaf, instantOf(value), safeFrom);
+            }
+        };
+        if (!mustRead) {
+            List.of(statistics.getMin_value(), statistics.getMax_value())
+                    .forEach(bound -> check.visit(bound, 0, bound.length));
+        } else if (ChunkValues.visit(file, chunk, check) && neverNull) {
+            throw refuse(leaf, HAS_NULLS);
+        }
+    }
+
+    /** Whether a value may not fit although the least and the greatest do. */
+    private static boolean anyValueCanFail(Kind kind, Type type) {
+        return switch (kind) {
+            case INT96, TIME_NANOS -> true;
+            case NANOS -> type != Type.Primitive.LONG;
+            case BYTES -> type == Type.Primitive.STRING;
+            default -> false;
+        };
+    }
+
+    private Object convert(Leaf leaf, Type type, Conversion conversion, byte[] bytes, int start, int length) {
+        try {
+            return conversion.value(bytes, start, length);
+        } catch (RuntimeException e) {
+            Kind kind = leaf.meaning().kind();
+            throw refuse(
+                    leaf,
+                    "has a value that does not fit " + Types.name(type) + ": " + e.getMessage()
+                            + ((kind == Kind.NANOS || kind == Kind.INT96) && type != Type.Primitive.LONG
+                                    ? ". To keep nanoseconds, create the table first, with this column as long"
+                                    : ""));
+        }
+    }
+
+    private void checkTime(Leaf leaf, Instant time, @Nullable Instant safeFrom) {
+        if (safeFrom != null && time.isBefore(safeFrom)) {
+            throw refuse(
+                    leaf,
+                    "has a value before " + LocalDate.ofInstant(safeFrom, ZoneOffset.UTC)
+                            + " in the legacy Julian calendar of Spark and Hive, which would read as another day or time."
+                            + " Rewrite the file with Spark, with spark.sql.parquet.datetimeRebaseModeInWrite and"
+                            + " spark.sql.parquet.int96RebaseModeInWrite set to CORRECTED");
+        }
+        // Arrow reads INT96 as nanoseconds, and lets them overflow.
+        if (quirk == null
+                && leaf.meaning().kind() == Kind.INT96
+                && (time.isBefore(FIRST_IN_NANOSECONDS) || time.isAfter(LAST_IN_NANOSECONDS))) {
+            quirk = "'" + leaf.name() + "' has an INT96 time outside the years 1677 to 2262";
+        }
+    }
+
+    private static Instant instantOf(Object value) {
+        if (value instanceof LocalDate date) {
+            return date.atStartOfDay().toInstant(ZoneOffset.UTC);
+        }
+        if (value instanceof LocalDateTime time) {
+            return time.toInstant(ZoneOffset.UTC);
+        }
+        return value instanceof Long nanos ? Instant.EPOCH.plusNanos(nanos) : (Instant) value;
+    }
+
+    private static boolean isWhole(byte @Nullable [] bound, Leaf leaf) {
+        return bound != null && (leaf.width() == 0 ? bound.length > 0 : bound.length == leaf.width());
+    }
+
+    private DamagedObjectException refuse(Leaf leaf, String problem) {
+        return new DamagedObjectException(file.location(), "column '" + leaf.name() + "' " + problem);
+    }
+}

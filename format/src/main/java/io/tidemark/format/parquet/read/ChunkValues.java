@@ -1,0 +1,42 @@
+package io.tidemark.format.parquet.read;
+
+import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.PlainValues;
+import io.tidemark.format.parquet.page.Window;
+import java.nio.ByteBuffer;
+
+/** Visits the stored values of one chunk, with no regard for rows. */
+public final class ChunkValues {
+    /** Small, because an import looks at hundreds of files at a time. */
+    private static final long READ_BYTES = 512 << 10;
+
+    public interface Visitor {
+        void visit(byte[] bytes, int start, int length);
+    }
+
+    private ChunkValues() {}
+
+    /** A dictionary's entries come once each. Returns whether any value is null. */
+    public static boolean visit(StoredFile file, Chunk chunk, Visitor visitor) {
+        byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + READ_BYTES));
+        Page page = new Page();
+        PageStream pages = new PageStream(
+                chunk, new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)), 0, null, page);
+        boolean nulls = false;
+        boolean dictionarySeen = false;
+        while (pages.next()) {
+            int present = page.valuesAmong(0, page.count());
+            nulls |= present < page.count();
+            PlainValues values = page.values();
+            int count = !page.usesDictionary() ? present : dictionarySeen ? 0 : values.count();
+            dictionarySeen |= page.usesDictionary();
+            for (int i = 0; i < count; i++) {
+                visitor.visit(values.bytes(), values.start(i), values.length(i));
+            }
+        }
+        return nulls;
+    }
+}
