@@ -1,6 +1,5 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Groups;
@@ -9,16 +8,13 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.BackfillDivided;
-import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.LockTimed;
-import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
-import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class Build {
     private static final Logger LOG = LoggerFactory.getLogger(Build.class);
     private static final int SLOTS_PER_SEGMENT = 128;
-    private static final int MAX_UNEXPLAINED_FAILURES = 3;
+
     private static final int CLOSING_DEBT_FILES = 256;
     private static final Duration CLOSING_TIME = Duration.ofSeconds(2);
     private static final Duration CLOSING_BACK_OFF = Duration.ofSeconds(3);
@@ -39,13 +35,14 @@ public final class Build {
     private final Term term;
     private final IndexSpec index;
     private final DebtPayer debt;
-    private int unexplainedFailures;
+    private final Setbacks setbacks;
     private volatile boolean closing;
 
     public Build(Term term, IndexSpec index, DebtPayer debt) {
         this.term = term;
         this.index = index;
         this.debt = debt;
+        this.setbacks = new Setbacks(term, index);
     }
 
     /** While this holds, commits that lack entries get them on the way in, so that the debt can reach zero. */
@@ -58,14 +55,8 @@ public final class Build {
         try {
             backfill();
             finish();
-        } catch (DamagedObjectException damage) {
-            onDamage(damage);
         } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.INVALID
-                    || (e.code() == ErrorCode.INTERNAL && ++unexplainedFailures >= MAX_UNEXPLAINED_FAILURES)) {
-                fail(e);
-            }
-            throw e;
+            setbacks.meet(e);
         }
     }
 
@@ -152,28 +143,5 @@ public final class Build {
             }
             throw e;
         }
-    }
-
-    private void onDamage(DamagedObjectException damage) {
-        TableState state = term.confirmedState();
-        if (state.retainedFiles().anyMatch(file -> file.source().location().equals(damage.location()))) {
-            fail(damage);
-            return;
-        }
-        for (Segment segment : state.index(index.id()).backfill().segments().values()) {
-            if (segment.pieceRuns().stream().anyMatch(piece -> IndexTasks.holds(piece, damage.location()))) {
-                LOG.warn("Sorting a segment again. {}", damage.getMessage());
-                term.record(new SegmentReset(index.id(), segment.fromId()));
-            }
-        }
-    }
-
-    private void fail(TidemarkException cause) {
-        LOG.warn(
-                "Index {} of table {} failed: {}",
-                current().name(),
-                term.state().name(),
-                cause.getMessage());
-        term.record(new IndexFailed(index.id(), cause.getMessage()));
     }
 }

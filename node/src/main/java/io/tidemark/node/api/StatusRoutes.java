@@ -73,10 +73,14 @@ record StatusRoutes(Server server, HttpTransport transport, Scheduler scheduler,
                         .put("role", "server")
                         .put("url", url)
                         .put("up", transport.healthy(url, PROBE_TIMEOUT))));
+        Map<String, String> setAside = server.board().setAside();
         server.board().workers().stream()
                 .sorted()
-                .forEach(name -> nodes.add(
-                        Json.object().put("name", name).put("role", "worker").put("up", true)));
+                .forEach(name -> nodes.add(Json.object()
+                        .put("name", name)
+                        .put("role", "worker")
+                        .put("up", true)
+                        .put("set_aside", setAside.get(name))));
         return nodes;
     }
 

@@ -45,6 +45,8 @@ final class EngineMetrics {
 
         TaskBoard board = server.board();
         Gauge.builder("tidemark.workers", () -> board.workers().size()).register(registry);
+        Gauge.builder("tidemark.workers.set.aside", () -> board.setAside().size())
+                .register(registry);
         Gauge.builder("tidemark.build.share", board::buildShare).register(registry);
         for (Lane lane : Lane.values()) {
             Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));

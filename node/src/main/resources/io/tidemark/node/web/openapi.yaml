@@ -477,6 +477,7 @@ paths:
                         role: {type: string, enum: [server, worker]}
                         url: {type: string}
                         up: {type: boolean}
+                        set_aside: {type: [string, "null"], description: Why a worker gets no tasks for now}
         default: {$ref: "#/components/responses/Error"}
   /v1/stats:
     get:

@@ -11,7 +11,7 @@ import { byId, bytes, clock, count, element, grid, millis, show } from "./view.j
  * @typedef {{name: string, key: string[], instant: number, oldest_instant: number, files: number, stored_rows: number,
  *   bytes: number, retained_bytes: number, unsettled_keys: number, sequencer: string | null, indexes: Index[]}} Table
  * @typedef {{instant: number, time: string, kind: string, detail: string, rows: number}} TimelineEvent
- * @typedef {{name: string, role: string, url?: string, up: boolean}} Member
+ * @typedef {{name: string, role: string, url?: string, up: boolean, set_aside?: string | null}} Member
  */
 
 const REFRESH_MS = 1000;
@@ -106,7 +106,9 @@ async function showCluster() {
   const rows = nodes.map((node) => [
     node.name,
     node.url && node.url === table?.sequencer ? "server, sequencer" : node.role,
-    element("span", { class: node.up ? "ready" : "failed" }, node.up ? "up" : "not answering"),
+    node.set_aside
+      ? element("span", { class: "failed" }, `set aside: ${node.set_aside}`)
+      : element("span", { class: node.up ? "ready" : "failed" }, node.up ? "up" : "not answering"),
   ]);
   show("nodes", grid(["Name", "Role", "State"], rows, "None are known."));
   byId("no-worker").hidden = nodes.some((node) => node.role === "worker");

@@ -17,6 +17,8 @@ final class Seat {
     record Lease(Ticket ticket, long startNanos) {}
 
     final Map<Long, Lease> leases = new LinkedHashMap<>();
+    final String worker;
+    final Standing standing;
     long sequence = -1;
     int slots;
 
@@ -32,7 +34,9 @@ final class Seat {
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
-    Seat(long nowNanos) {
+    Seat(String worker, long nowNanos) {
+        this.worker = worker;
+        standing = new Standing(worker);
         restUntilNanos = nowNanos;
         toldToStandUntilNanos = nowNanos;
     }

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Leases a server's tasks to the workers that poll it. All of this is soft state: the first completion wins, a silent
- * worker's tasks go to others, and a slow task is run again.
+ * worker's tasks go to others, and a slow or {@linkplain Attempts failed} task is run again.
  */
 public final class TaskBoard {
     public static final Duration POLL_WAIT = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ public final class TaskBoard {
     private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
     private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
-    private static final int MAX_FAILURES = 4;
+
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MAX_COPIES = 3;
 
@@ -104,7 +104,7 @@ public final class TaskBoard {
         CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
         Seat seat;
         synchronized (this) {
-            seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(scheduler.nanoTime()));
+            seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
                 return new Message.Assignments(List.of(), pace(), 0);
             }
@@ -121,7 +121,7 @@ public final class TaskBoard {
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))
                     .toList()
-                    .forEach(id -> giveUp(seat, id));
+                    .forEach(id -> giveUp(seat, id).attempts.lost(seat, scheduler.nanoTime()));
             fill(seat, Share.FAIR);
             announceStandstill(seat);
         }
@@ -146,6 +146,7 @@ public final class TaskBoard {
 
     public void report(Message.Report report) {
         Ticket ticket;
+        Result result = report.result();
         long nanos;
         synchronized (this) {
             Seat seat = seats.get(report.worker());
@@ -154,16 +155,24 @@ public final class TaskBoard {
                 return;
             }
             ticket = lease.ticket();
-            Failure failure = report.result().failure();
-            boolean maybeTheWorker = failure != null
-                    && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.INTERNAL);
-            if (maybeTheWorker && ++ticket.failures < MAX_FAILURES) {
-                seat.restUntilNanos = scheduler.nanoTime() + REST_AFTER_FAILURE_NANOS;
-                giveUp(seat, report.task());
-                dispatch(Share.ANY);
-                return;
+            long now = scheduler.nanoTime();
+            Failure failure = result.failure();
+            if (failure == null) {
+                seat.standing.didTask();
+                ticket.group.doneBy.add(seat.worker);
+                ticket.attempts.blame(seat, now);
+            } else if (!ticket.result.isDone()) {
+                ticket.attempts.failed(seat, failure, now);
+                Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
+                if (verdict.isEmpty()) {
+                    seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
+                    giveUp(seat, report.task());
+                    dispatch(Share.ANY);
+                    return;
+                }
+                result = Result.of(verdict.get());
             }
-            nanos = scheduler.nanoTime() - lease.startNanos();
+            nanos = now - lease.startNanos();
             ticket.group.finished(nanos);
             release(seat, report.task());
             fill(seat, Share.FAIR);
@@ -174,7 +183,7 @@ public final class TaskBoard {
                 Duration.ofNanos(nanos).toMillis(),
                 report.worker(),
                 ticket.result.isDone() ? ", and was no longer needed" : "");
-        ticket.result.complete(report.result());
+        ticket.result.complete(result);
     }
 
     /** Forgets silent workers and queues another copy of slow tasks. */
@@ -211,6 +220,14 @@ public final class TaskBoard {
 
     public synchronized List<String> workers() {
         return List.copyOf(seats.keySet());
+    }
+
+    /** The workers that are set aside, each with the reason. */
+    public synchronized Map<String, String> setAside() {
+        Map<String, String> reasons = new TreeMap<>();
+        seats.forEach((worker, seat) ->
+                seat.standing.reason(scheduler.nanoTime()).ifPresent(why -> reasons.put(worker, why)));
+        return reasons;
     }
 
     /** Of the workers that are polling and serve their pieces. */
@@ -324,12 +341,13 @@ public final class TaskBoard {
         return ticket;
     }
 
-    private void giveUp(Seat seat, long leaseId) {
+    private Ticket giveUp(Seat seat, long leaseId) {
         Ticket ticket = release(seat, leaseId);
         if (ticket.running == 0 && !ticket.queued) {
             ticket.queued = true;
             queue(ticket.group.lane).addFirst(ticket);
         }
+        return ticket;
     }
 
     /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
@@ -402,7 +420,7 @@ public final class TaskBoard {
                 Ticket ticket = waiting.next();
                 if (ticket.result.isDone()) {
                     waiting.remove();
-                } else if (!seat.runs(ticket)) {
+                } else if (!seat.runs(ticket) && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime())) {
                     waiting.remove();
                     ticket.queued = false;
                     return ticket;

@@ -2,6 +2,8 @@ package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Tasks of a like size, whose usual duration shows which one is slow. Guarded by the board. */
 public final class TaskGroup {
@@ -15,6 +17,7 @@ public final class TaskGroup {
 
     final Lane lane;
     final boolean brief;
+    final Set<String> doneBy = new HashSet<>();
     long submitted;
     boolean sealed;
     private long finished;

@@ -14,7 +14,7 @@ final class Ticket {
     /** The start of its last copy, put off by the time for which the pace has held it. */
     long waitedSinceNanos;
 
-    int failures;
+    final Attempts attempts = new Attempts();
     boolean queued;
 
     Ticket(TaskGroup group, Task<?> task) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.rpc;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,16 @@ public record Failure(
     }
 
     public TidemarkException toException() {
-        return location == null ? code.error(message) : new DamagedObjectException(location, message);
+        if (location == null) {
+            return code.error(message);
+        }
+        return message.equals(MissingObjectException.PROBLEM)
+                ? new MissingObjectException(location)
+                : new DamagedObjectException(location, message);
+    }
+
+    /** Whether the same node may do better next time. */
+    public boolean mayPass() {
+        return code == ErrorCode.UNAVAILABLE || code == ErrorCode.INTERNAL;
     }
 }

@@ -9,9 +9,13 @@ public record Result(byte[] value, @Nullable Failure failure) {
     public static Result of(Supplier<?> work) {
         try {
             return new Result(Smile.write(work.get()), null);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            return new Result(new byte[0], Failure.of(e));
+        } catch (RuntimeException | VirtualMachineError | LinkageError e) {
+            return of(Failure.of(e));
         }
+    }
+
+    public static Result of(Failure failure) {
+        return new Result(new byte[0], failure);
     }
 
     public <R> R get(Class<R> type) {

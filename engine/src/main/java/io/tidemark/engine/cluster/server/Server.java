@@ -268,7 +268,7 @@ public final class Server implements AutoCloseable {
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
-                host.board().report(report);
+                host.board().report(SecondLook.at(report, host.node().store()));
                 yield true;
             }
         }));

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -99,12 +100,23 @@ final class ServerLink {
 
     private void runAndReport(Message.Assignment assignment) {
         try {
-            Supplier<Result> work = () -> Result.of(() -> lifetime.excusedAtEnd(
-                    () -> lanes.run(url, assignment.lane(), Smile.read(assignment.task(), Task.class)::run)));
+            Supplier<Result> work = () -> Result.of(
+                    () -> lifetime.excusedAtEnd(() -> lanes.run(url, assignment.lane(), decode(assignment)::run)));
             report(new Message.Report(
                     worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
         } finally {
             unreported.remove(assignment.id());
+        }
+    }
+
+    private Task<?> decode(Message.Assignment assignment) {
+        try {
+            return Smile.read(assignment.task(), Task.class);
+        } catch (TidemarkException e) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Worker " + worker + " cannot read its task. Check that it runs the server's version. "
+                            + e.getMessage(),
+                    e);
         }
     }
 

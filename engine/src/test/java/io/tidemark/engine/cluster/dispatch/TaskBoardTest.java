@@ -3,7 +3,6 @@ package io.tidemark.engine.cluster.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -16,50 +15,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskBoardTest {
     private static final Task<?> TASK = new DeleteObjects(List.of());
 
-    private long now;
     private long sequence;
-    private final TaskBoard board = new TaskBoard(
-            new Scheduler() {
-                private final Random random = new Random(1);
-
-                @Override
-                public long nowMillis() {
-                    return 0;
-                }
-
-                @Override
-                public long nanoTime() {
-                    return now;
-                }
-
-                @Override
-                public RandomGenerator random() {
-                    return random;
-                }
-
-                @Override
-                public <T> CompletableFuture<T> fork(Supplier<T> work) {
-                    return CompletableFuture.completedFuture(work.get());
-                }
-
-                @Override
-                public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
-                    return future.isDone();
-                }
-            },
-            false);
+    private final StoppedClock clock = new StoppedClock();
+    private final TaskBoard board = new TaskBoard(clock, false);
 
     @Test
     void aSilentWorkersTaskGoesToAnother() {
@@ -239,7 +206,7 @@ class TaskBoardTest {
     }
 
     private void pass(Duration time) {
-        now += time.toNanos();
+        clock.pass(time);
         board.review();
     }
 }

@@ -1,0 +1,161 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cluster.rpc.Failure;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class OddWorkerTest {
+    private static final Failure DAMAGE =
+            new Failure(ErrorCode.DAMAGED, "its checksum is wrong", "file:///lake/0.parquet");
+
+    private final StoppedClock clock = new StoppedClock();
+    private final TaskBoard board = new TaskBoard(clock, false);
+    private final TaskGroup group = new TaskGroup(Lane.UPKEEP);
+    private final List<String> workers = new ArrayList<>();
+    private long sequence;
+
+    @ParameterizedTest
+    @EnumSource(names = {"DAMAGED", "INTERNAL", "INVALID", "UNAVAILABLE"})
+    void anotherWorkerTriesAndTheOddOneIsSetAside(ErrorCode code) {
+        join("odd", "good");
+        CompletableFuture<Result> task = submit();
+
+        assertThat(work("odd", new Failure(code, "no luck", null))).isOne();
+        pass(Duration.ofSeconds(1));
+        assertThat(poll("odd")).isEmpty();
+        assertThat(work("good", null)).isOne();
+
+        assertThat(task.join().failure()).isNull();
+        assertThat(board.setAside()).isEqualTo(Map.of("odd", "no luck"));
+    }
+
+    @Test
+    void aWorkerIsSetAsideForLongerEachTime() {
+        join("odd", "good");
+
+        assertThat(IntStream.range(0, 3).map(_ -> secondsAsideAfterAFailure())).containsExactly(10, 20, 40);
+    }
+
+    @Test
+    void damageCountsOnceEveryWorkerHasFoundIt() {
+        join("first", "second", "third");
+        CompletableFuture<Result> task = submit();
+        work("first", DAMAGE);
+        work("second", DAMAGE);
+        assertThat(task).isNotDone();
+
+        work("third", DAMAGE);
+
+        assertThat(task.join().failure()).isEqualTo(DAMAGE);
+        assertThat(board.setAside()).isEmpty();
+    }
+
+    @Test
+    void manyOddWorkersDoNotOutvoteOneThatCanDoTheTask() {
+        List<String> odd = IntStream.range(0, 50).mapToObj(i -> "odd" + i).toList();
+        odd.forEach(this::join);
+        join("good");
+        CompletableFuture<Result> task = submit();
+
+        odd.forEach(worker -> work(worker, DAMAGE));
+        work("good", null);
+
+        assertThat(task.join().failure()).isNull();
+        assertThat(board.setAside()).containsOnlyKeys(odd);
+    }
+
+    @Test
+    void aWorkerThatGetsNowhereDoesNotHideDamage() {
+        join("good", "odd");
+        CompletableFuture<Result> task = submit();
+
+        work("good", DAMAGE);
+        work("odd", new Failure(ErrorCode.INTERNAL, "out of memory", null));
+
+        assertThat(task.join().failure()).isEqualTo(DAMAGE);
+    }
+
+    @Test
+    void aWorkerThatIsSetAsideGetsWhatTheOthersFail() {
+        join("odd", "good");
+        submit();
+        work("odd", DAMAGE);
+        work("good", null);
+        CompletableFuture<Result> task = submit();
+        assertThat(poll("odd")).isEmpty();
+
+        work("good", DAMAGE);
+        work("odd", null);
+
+        assertThat(task.join().failure()).isNull();
+    }
+
+    @Test
+    void aTaskDoesNotWaitForGoodForAWorkerWithNoFreeSlot() {
+        join("good");
+        CompletableFuture<Result> task = submit();
+        int seconds = 0;
+        for (; !task.isDone() && seconds < 1000; seconds++) {
+            board.poll(new Message.Poll("stuck", sequence++, 0, Set.of(), Map.of(), null));
+            work("good", seconds == 0 ? new Failure(ErrorCode.UNAVAILABLE, "503", null) : null);
+            clock.pass(Duration.ofSeconds(1));
+        }
+
+        assertThat(seconds).isBetween(30, 35);
+    }
+
+    private int secondsAsideAfterAFailure() {
+        submit();
+        work("odd", DAMAGE);
+        work("good", null);
+        int seconds = 0;
+        for (; !board.setAside().isEmpty(); seconds++) {
+            pass(Duration.ofSeconds(1));
+        }
+        return seconds;
+    }
+
+    private void join(String... names) {
+        workers.addAll(List.of(names));
+        workers.forEach(this::poll);
+    }
+
+    private void pass(Duration time) {
+        clock.pass(time);
+        board.review();
+        workers.stream().filter(_ -> board.queued(Lane.UPKEEP) == 0).forEach(this::poll);
+    }
+
+    private CompletableFuture<Result> submit() {
+        return board.submit(new DeleteObjects(List.of()), group);
+    }
+
+    private List<Message.Assignment> poll(String worker) {
+        return board.poll(new Message.Poll(worker, sequence++, 1, Set.of(), Map.of(), null))
+                .tasks();
+    }
+
+    /** Returns how many tasks the worker got. */
+    private int work(String worker, @Nullable Failure failure) {
+        List<Message.Assignment> tasks = poll(worker);
+        Result result = failure == null ? Result.of(() -> 7) : Result.of(failure);
+        tasks.forEach(task -> board.report(new Message.Report(worker, task.id(), result)));
+        return tasks.size();
+    }
+}
