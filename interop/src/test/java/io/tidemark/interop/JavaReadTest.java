@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
@@ -127,7 +128,7 @@ class JavaReadTest {
     }
 
     @Test
-    void aLargeTableIsPlannedInPagesAndHasManifestsOnlyForThoseWhoAsk() throws IOException {
+    void aLargeTableIsPlannedInPagesAndHasManifestsOnlyForThoseWhoMayReadThem() throws IOException {
         var own = create("large");
         var writer = own.writer();
         List<String> parts = IntStream.range(0, 600)
@@ -154,10 +155,16 @@ class JavaReadTest {
                 .hasSameSizeAs(rows);
         assertThat(read(IcebergGenerics.read(table).where(Expressions.equal("text", "new"))))
                 .containsExactly(List.of("550", "new", "2"));
-        assertThatThrownBy(() -> paths(planned.loadTable(TableIdentifier.of("default", "large", "files"))
-                                .newScan())
-                        .forEach(path -> table.io().newInputFile(path).newStream()))
-                .hasMessageContaining("warehouse-to-manifests");
+        // Trino drops the class that plans on the server in this way. A refreshed table has no manifests for that.
+        assertThat(read(IcebergGenerics.read(withoutPlanning(planned.loadTable(name("large"))))))
+                .hasSameElementsAs(rows)
+                .hasSameSizeAs(rows);
+        assertThatThrownBy(() -> paths(withoutPlanning(table).newScan()))
+                .hasStackTraceContaining("warehouse-to-manifests");
+    }
+
+    private static Table withoutPlanning(Table table) {
+        return new BaseTable(((BaseTable) table).operations(), table.name());
     }
 
     @Test
@@ -170,7 +177,7 @@ class JavaReadTest {
                         : writer.delete("d" + i, List.<Object[]>of(new Object[] {i})))
                 .map(outcome -> outcome.instantOrThrow())
                 .toList();
-        assertThat(planned.loadTable(name("history")).snapshots()).hasSize(100);
+        assertThat(planned.loadTable(name("history")).history()).hasSize(100);
         for (RESTCatalog catalog : List.of(planned, manifests)) {
             assertThat(read(IcebergGenerics.read(catalog.loadTable(name("history@" + instants.getFirst())))))
                     .isEqualTo(cluster.scan("history", Read.latest().at(instants.getFirst())));

@@ -23,18 +23,33 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataJson {
     private static final int LAST_PARTITION_ID_WHEN_NONE = 999;
 
-    /** One snapshot. Its sequence number is its instant. */
+    /**
+     * One snapshot. Its sequence number is its instant.
+     *
+     * @param logged whether a read as of a time may choose it
+     */
     public record Listed(
             long id,
             @Nullable Long parentId,
             long instant,
             long timeMillis,
             Map<String, String> summary,
-            String manifestList) {}
+            String manifestList,
+            boolean logged) {
+        public Listed(
+                long id,
+                @Nullable Long parentId,
+                long instant,
+                long timeMillis,
+                Map<String, String> summary,
+                String manifestList) {
+            this(id, parentId, instant, timeMillis, summary, manifestList, true);
+        }
+    }
 
     private MetadataJson() {}
 
-    /** The snapshots are consecutive, and the last is the current one. */
+    /** The logged snapshots are consecutive, and the last is the current one. */
     public static ObjectNode of(
             String uuid,
             String location,
@@ -95,7 +110,9 @@ public final class MetadataJson {
                 entry.put("parent-snapshot-id", snapshot.parentId);
             }
             new TreeMap<>(snapshot.summary).forEach(entry.putObject("summary")::put);
-            log.addObject().put("snapshot-id", snapshot.id).put("timestamp-ms", snapshot.timeMillis);
+            if (snapshot.logged) {
+                log.addObject().put("snapshot-id", snapshot.id).put("timestamp-ms", snapshot.timeMillis);
+            }
         }
     }
 }

@@ -7,9 +7,9 @@ import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Iceberg readers open data files themselves and check nothing, so each file is checked before it is named to them. */
 public record HandedFiles(NodeContext context) {
@@ -25,10 +25,9 @@ public record HandedFiles(NodeContext context) {
      * For manifests, the imported files that are changed or missing. Writers load tables too, so this does not throw,
      * and costs nothing for the files that they wrote.
      */
-    List<DataFile> unsoundIn(TableState state) {
-        List<DataFile> imported = state.retainedFiles()
-                .filter(file -> file.source().outsideStore())
-                .toList();
+    List<DataFile> unsoundAmong(Stream<DataFile> files) {
+        List<DataFile> imported =
+                files.filter(file -> file.source().outsideStore()).toList();
         List<FileIdentity.Status> found =
                 identity().check(imported.stream().map(DataFile::source).toList());
         return IntStream.range(0, imported.size())

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
@@ -25,6 +27,8 @@ final class SnapshotFiles {
     /** Bounds the dead positions that are held at once, and the size of a manifest or a page of a plan. */
     static final int BATCH_FILES = 512;
 
+    private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
+    private static final long NO_SNAPSHOT = 0;
     private static final int PARALLEL_WRITES = 16;
     private static final long CACHED_BYTES_PER_FILE = 32;
 
@@ -79,43 +83,57 @@ final class SnapshotFiles {
 
     /** Writes the snapshot's ordinary manifests unless they exist, and returns the path of their list. */
     String manifestList(List<DataFile> unsound) {
-        for (DataFile file : unsound) {
-            if (file.visibleAt(snapshot.instant())) {
-                return folder.manifestList(
-                        "unsound-" + file.id() + ".avro", () -> missingManifest(HandedFiles.manifestNameFor(file)));
-            }
-        }
-        return folder.manifestList("snapshot-" + snapshot.instant() + ".avro", () -> {
-            // Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests.
-            Map<Long, List<DataFile>> blocks = table.state()
-                    .filesAt(snapshot.instant())
-                    .collect(Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
-            if (blocks.values().stream()
-                    .flatMap(List::stream)
-                    .anyMatch(file -> file.source().binding().quirk() != null)) {
-                return missingManifest("some-files-would-be-misread--run-tidemark-compact--purge.avro");
-            }
-            return blocks.values().stream()
-                    .flatMap(block -> manifestsOf(block).stream())
+        return listOf(
+                "files",
+                unsound.stream().filter(file -> file.visibleAt(snapshot.instant())),
+                () -> manifestsOfBlocks(table.state().filesAt(snapshot.instant()), this::manifestsOf));
+    }
+
+    /** A list with only the files that the snapshot added, which is all that an incremental reader opens. */
+    String addedList(List<DataFile> unsound) {
+        return listOf("added", unsound.stream().filter(file -> file.addedAt() == snapshot.instant()), () -> {
+            Stream<DataFile> added = table.state().files().addedAt(snapshot.instant()).stream();
+            return Stream.concat(
+                            manifestsOfBlocks(added, block -> writeManifests(block, Map.of())).stream(),
+                            missingManifest(NO_MANIFESTS, NO_SNAPSHOT).stream())
                     .toList();
         });
     }
 
-    /** The list of a snapshot whose manifests are not written. */
+    /** The list of a snapshot whose manifests are not written. An incremental reader would find nothing in it. */
     String placeholderList() {
-        return folder.manifestList(
-                "planned-on-the-server.avro",
-                () -> missingManifest("no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro"));
+        return folder.manifestList("planned-on-the-server.avro", () -> missingManifest(NO_MANIFESTS, NO_SNAPSHOT));
+    }
+
+    private String listOf(String kind, Stream<DataFile> unsound, Supplier<List<Manifest.Stored>> manifests) {
+        return unsound.findFirst()
+                .map(file -> folder.manifestList(
+                        "unsound-" + file.id() + "-" + snapshot.instant() + ".avro",
+                        () -> missingManifest(HandedFiles.manifestNameFor(file), snapshot.id())))
+                .orElseGet(() -> folder.manifestList(kind + "-" + snapshot.instant() + ".avro", manifests));
+    }
+
+    /** Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests. */
+    private List<Manifest.Stored> manifestsOfBlocks(
+            Stream<DataFile> files, Function<List<DataFile>, List<Manifest.Stored>> manifests) {
+        Map<Long, List<DataFile>> blocks = files.collect(
+                Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
+        if (blocks.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(file -> file.source().binding().quirk() != null)) {
+            return missingManifest("some-files-would-be-misread--run-tidemark-compact--purge.avro", snapshot.id());
+        }
+        return blocks.values().stream().map(manifests).flatMap(List::stream).toList();
     }
 
     /**
-     * A writer can append to a list whose one manifest does not exist. A reader fails on a name that says what to do,
-     * and so cannot see wrong rows.
+     * A writer can append to a list with a manifest that does not exist. A reader fails on a name that says what to do,
+     * and so cannot see wrong rows. An incremental reader opens it only if it is of a snapshot in its range.
      */
-    private List<Manifest.Stored> missingManifest(String name) {
+    private List<Manifest.Stored> missingManifest(String name, long snapshotId) {
         String path = folder.path(name);
         Manifest.Entry entry = new Manifest.Entry(table.iceberg().dataFile(path, 1, 1, Map.of()), 1);
-        return List.of(new Manifest(table.iceberg().spec(0), 1, false, List.of(entry)).storedAt(path, 1));
+        return List.of(new Manifest(table.iceberg().spec(0), snapshotId, false, List.of(entry)).storedAt(path, 1));
     }
 
     private List<Manifest.Stored> manifestsOf(List<DataFile> block) {

@@ -14,38 +14,19 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataOperations;
+import java.util.function.Function;
 
 /** Makes the metadata of a table, with manifests for the snapshots that it lists. */
 public final class TableLoader {
-    private static final int LISTED_SNAPSHOTS = 100;
-
-    // The work of one snapshot's manifests is counted in files. Checking this many keys costs about as much as one.
-    private static final int KEYS_PER_FILE = 4_096;
-    private static final int FILES_PER_LOAD = 4_096;
-
-    // Up to here even a busy table can afford manifests for every commit, so tools that peek at them just work.
-    private static final int SMALL_TABLE_FILES = 256;
-    private static final int SMALL_TABLE_KEYS = 65_536;
-
     private static final int PARALLEL_SNAPSHOTS = 4;
+    private static final int PARALLEL_ADDED_LISTS = 32;
     private static final int LOAD_ATTEMPTS = 5;
-
-    /** Who reads the metadata. */
-    public enum Audience {
-        /** Lets the server plan its scans, so a large table needs no manifests. */
-        PLANNED,
-        /** May read manifests. */
-        ANY
-    }
 
     public record Loaded(String location, JsonNode metadata) {}
 
@@ -62,12 +43,12 @@ public final class TableLoader {
         for (int attempt = 1; ; attempt++) {
             try {
                 CatalogTable table = CatalogTable.open(server, name);
-                if (audience == Audience.PLANNED || keysOf(table.state()) <= SMALL_TABLE_KEYS) {
-                    return load(table, audience, snapshotsWithManifests(table.state(), audience));
+                if (!audience.slowToLoad(table.state())) {
+                    return load(table, audience, audience.withManifests(table.state()));
                 }
-                return shared.load(name, queued -> {
+                return shared.load(name + " " + audience, queued -> {
                     CatalogTable latest = CatalogTable.open(server, name);
-                    return load(latest, audience, queued ? 1 : snapshotsWithManifests(latest.state(), audience));
+                    return load(latest, audience, queued ? 1 : audience.withManifests(latest.state()));
                 });
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.EXPIRED || attempt == LOAD_ATTEMPTS) {
@@ -80,37 +61,72 @@ public final class TableLoader {
     /** The metadata with manifests, and {@link HandedFiles#ETAGS}. */
     public JsonNode forExport(Server server, String name) {
         ObjectNode etags = new HandedFiles(context).etags(CatalogTable.open(server, name));
-        ObjectNode metadata = load(server, name, Audience.ANY).metadata().deepCopy();
+        ObjectNode metadata = load(server, name, Audience.EXPORT).metadata().deepCopy();
         return metadata.set(HandedFiles.ETAGS, etags);
     }
 
     private Loaded load(CatalogTable table, Audience audience, int withManifests) {
-        List<Snapshot> newestFirst = table.snapshots().descendingMap().values().stream()
-                .limit(audience == Audience.PLANNED ? LISTED_SNAPSHOTS : withManifests)
+        List<Snapshot> snapshots =
+                audience.listed(table.state(), table.snapshots().descendingMap().sequencedValues());
+        int firstWhole = Math.max(0, snapshots.size() - withManifests);
+        List<Snapshot> whole = snapshots.subList(firstWhole, snapshots.size());
+        List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
+                .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        long oldestWithManifests = newestFirst.stream()
-                .limit(withManifests)
-                .mapToLong(Snapshot::instant)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        List<DataFile> unsound = withManifests == 0 ? List.of() : new HandedFiles(context).unsoundIn(table.state());
-        List<MetadataJson.Listed> listed = context.scheduler()
-                .map(newestFirst.reversed(), withManifests > 1 ? PARALLEL_SNAPSHOTS : 1, snapshot -> {
-                    SnapshotFiles files = new SnapshotFiles(context, table, snapshot);
-                    return listed(
-                            table.state(),
-                            snapshot,
-                            snapshot.instant() >= oldestWithManifests
-                                    ? files.manifestList(unsound)
-                                    : files.placeholderList());
-                });
+        Map<Long, String> lists = writeLists(table, whole, addedOnly);
+
         long updated = table.current().map(Snapshot::timeMillis).orElse(0L);
-        JsonNode metadata = metadata(table.state().header(), updated, listed);
-        byte[] json = Json.bytes(metadata);
         MetadataFolder folder = SnapshotFiles.folderOf(context, table, updated);
+        Lineage lineage = new Lineage(table.state(), folder, audience);
+        for (Snapshot snapshot : snapshots) {
+            String own = lists.get(snapshot.instant());
+            lineage.add(
+                    snapshot,
+                    own != null ? own : new SnapshotFiles(context, table, snapshot).placeholderList(),
+                    own != null);
+        }
+        JsonNode metadata = metadata(table.state().header(), updated, lineage.snapshots());
+        byte[] json = Json.bytes(metadata);
         // Clients notice a change by this location, and only those that read manifests ever open it.
         return new Loaded(
                 withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json), metadata);
+    }
+
+    /** A large import would hold up the loads of every client, for the few that read it incrementally. */
+    private static boolean worthAnAddedList(TableState state, Snapshot snapshot, Audience audience) {
+        return audience.readsAddedFiles(state)
+                && !snapshot.compaction()
+                && (audience.history() == Audience.History.LONG
+                        || state.files().addedAt(snapshot.instant()).size() <= Audience.AFFORDABLE_FILES);
+    }
+
+    /** Returns the lists' paths by instant. */
+    private Map<Long, String> writeLists(CatalogTable table, List<Snapshot> whole, List<Snapshot> addedOnly) {
+        TableState state = table.state();
+        List<DataFile> unsound = new HandedFiles(context)
+                .unsoundAmong(
+                        whole.isEmpty()
+                                ? addedOnly.stream().flatMap(added -> state.files().addedAt(added.instant()).stream())
+                                : state.files().byId().values().stream());
+        Map<Long, String> lists = new HashMap<>();
+        write(table, whole, PARALLEL_SNAPSHOTS, files -> files.manifestList(unsound), lists);
+        write(table, addedOnly, PARALLEL_ADDED_LISTS, files -> files.addedList(unsound), lists);
+        return lists;
+    }
+
+    private void write(
+            CatalogTable table,
+            List<Snapshot> snapshots,
+            int parallel,
+            Function<SnapshotFiles, String> list,
+            Map<Long, String> into) {
+        context.scheduler()
+                .map(
+                        snapshots,
+                        parallel,
+                        snapshot ->
+                                Map.entry(snapshot.instant(), list.apply(new SnapshotFiles(context, table, snapshot))))
+                .forEach(written -> into.put(written.getKey(), written.getValue()));
     }
 
     /** Also serves a table that does not exist yet. */
@@ -122,34 +138,5 @@ public final class TableLoader {
                 ServedProperties.of(header),
                 updatedMillis,
                 snapshots);
-    }
-
-    private static long keysOf(TableState state) {
-        return state.schema().keyed() ? state.files().stored().rows() : 0;
-    }
-
-    private static int snapshotsWithManifests(TableState state, Audience audience) {
-        FileSet.Totals stored = state.files().stored();
-        long keys = keysOf(state);
-        if (audience == Audience.PLANNED && (stored.files() > SMALL_TABLE_FILES || keys > SMALL_TABLE_KEYS)) {
-            return 0;
-        }
-        return Math.clamp(FILES_PER_LOAD / (1 + stored.files() + keys / KEYS_PER_FILE), 1, LISTED_SNAPSHOTS);
-    }
-
-    private static MetadataJson.Listed listed(TableState state, Snapshot snapshot, String manifestList) {
-        Map<String, String> summary = new HashMap<>();
-        // Incremental readers take an append to add rows and nothing else, which an upsert does not promise.
-        String write = state.schema().keyed() ? DataOperations.OVERWRITE : DataOperations.APPEND;
-        summary.put("operation", snapshot.compaction() ? DataOperations.REPLACE : write);
-        Event event = state.history().get(snapshot.instant());
-        if (event != null && !snapshot.compaction()) {
-            summary.put("added-data-files", String.valueOf(event.files()));
-            summary.put("added-records", String.valueOf(event.rows()));
-        }
-        summary.putAll(snapshot.summary());
-        Long parentId = snapshot.parentId() == 0 ? null : snapshot.parentId();
-        return new MetadataJson.Listed(
-                snapshot.id(), parentId, snapshot.instant(), snapshot.timeMillis(), summary, manifestList);
     }
 }

@@ -1,27 +1,81 @@
 package io.tidemark.iceberg.rest;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.iceberg.read.Audience;
+import io.tidemark.iceberg.read.Audience.History;
+import io.tidemark.iceberg.read.Audience.Manifests;
 import io.tidemark.iceberg.read.Dialect;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** How a client finds the files to read. */
 enum ClientKind {
-    /** A release that is known to let the server plan, or a job that says that it only writes. */
+    /** A release that is known to let the server plan, though an engine around it may still read manifests. */
     PLANNING,
-    /** It is offered planning, and may or may not use it. */
+    /** It may or may not be able to let the server plan. */
     UNKNOWN,
+    /** It said that it only writes. */
+    WRITER,
     /** It asked for manifests, and is not offered planning. */
-    MANIFESTS;
+    MANIFESTS,
+    /** As {@link #MANIFESTS}, with a long history. */
+    STREAMS;
+
+    /** Why a client asks for a table's metadata. */
+    enum Occasion {
+        /** To begin to use the table, as every query does. */
+        OPEN,
+        /** To bring an open one up to date, as writers and streaming readers do. */
+        REFRESH,
+        COMMIT;
+
+        /** Iceberg Java says which snapshots it wants only when it opens a table. */
+        static Occasion ofLoad(Map<String, String> query) {
+            return query.containsKey("snapshots") ? OPEN : REFRESH;
+        }
+    }
 
     /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
-    static final Map<String, ClientKind> WAREHOUSES = Map.of("manifests", MANIFESTS, "writers", PLANNING);
+    static final Map<String, ClientKind> WAREHOUSES =
+            Map.of("manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER);
 
     private static final String VERSION_HEADER = "x-client-version";
     private static final String JAVA = "Apache Iceberg";
     private static final String PYTHON = "PyIceberg";
     private static final Pattern VERSION = Pattern.compile("(" + JAVA + "|" + PYTHON + ") ([0-9]{1,4})\\.([0-9]{1,4})");
+
+    /** Empty leaves the choice to the client. */
+    Optional<Boolean> plansOnServer() {
+        return this == UNKNOWN ? Optional.empty() : Optional.of(this == PLANNING || this == WRITER);
+    }
+
+    Audience audience(Dialect dialect, Occasion occasion) {
+        Manifests manifests = switch (this) {
+            // Trino sends its library's version, and then plans from the manifests of the table that it has opened.
+            case PLANNING -> occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
+            case WRITER -> Manifests.OF_SMALL_TABLES;
+            case UNKNOWN, MANIFESTS, STREAMS -> Manifests.ALWAYS;
+        };
+        History history = switch (this) {
+            case WRITER -> History.REFUSED;
+            case STREAMS -> History.LONG;
+            case PLANNING, UNKNOWN, MANIFESTS -> occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
+        };
+        return new Audience(manifests, dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history);
+    }
+
+    static ClientKind ofWarehouse(String warehouse) {
+        ClientKind kind = WAREHOUSES.get(warehouse);
+        if (kind == null) {
+            throw ErrorCode.INVALID.error("Invalid warehouse '" + warehouse + "': leave it out, or use one of "
+                    + new TreeSet<>(WAREHOUSES.keySet()));
+        }
+        return kind;
+    }
 
     static Dialect dialectOf(Map<String, String> headers) {
         return headers.getOrDefault(VERSION_HEADER, "").startsWith("PyIceberg 0.11.")

@@ -14,6 +14,7 @@ import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.ScanPlanner;
 import io.tidemark.iceberg.read.TableLoader;
+import io.tidemark.iceberg.rest.ClientKind.Occasion;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.iceberg.write.TableCommitter;
@@ -81,7 +82,7 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace()));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);
         routes.put(Endpoint.V1_REGISTER_TABLE, this::registerTable);
-        routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table(), call.client));
+        routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table(), call, Occasion.ofLoad(call.query)));
         routes.put(Endpoint.V1_TABLE_EXISTS, this::tableExists);
         routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
@@ -115,7 +116,7 @@ public final class IcebergCatalog {
                     body,
                     caller);
             return switch (method + " " + path) {
-                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""));
+                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client);
                 case "POST /imports" ->
                     Reply.ofOwnRoute(() ->
                             Json.object().put("instant", importer.run(ImportRequest.of(call.json()), caller)));
@@ -166,13 +167,13 @@ public final class IcebergCatalog {
         }
     }
 
-    private Reply config(String warehouse) {
-        boolean planning = ClientKind.WAREHOUSES.get(warehouse) != ClientKind.MANIFESTS;
+    private Reply config(String warehouse, ClientKind byRelease) {
+        ClientKind client = warehouse.isEmpty() ? byRelease : ClientKind.ofWarehouse(warehouse);
         ObjectNode config = Json.object();
         config.putObject("defaults");
-        ObjectNode overrides =
-                config.putObject("overrides").put("rest-scan-planning-enabled", String.valueOf(planning));
-        if (ClientKind.WAREHOUSES.containsKey(warehouse)) {
+        ObjectNode overrides = config.putObject("overrides");
+        client.plansOnServer().ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
+        if (!warehouse.isEmpty()) {
             overrides.put("prefix", warehouse);
         }
         ArrayNode endpoints = config.putArray("endpoints");
@@ -188,13 +189,13 @@ public final class IcebergCatalog {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }
         server.createTable(vacancy, header, List.of());
-        return loadAfterChange(header.name(), call.client);
+        return loadAfterChange(header.name(), call);
     }
 
     private Reply registerTable(Call call) {
         ImportRequest request = ImportRequest.ofRegistration(call.named().table(), call.json());
         importer.run(request, call.caller);
-        return loadAfterChange(request.table(), call.client);
+        return loadAfterChange(request.table(), call);
     }
 
     private JsonNode exportable(JsonNode request) {
@@ -210,7 +211,7 @@ public final class IcebergCatalog {
 
     private Reply commit(Call call) {
         committer.commit(call.table(), call.json(), call.caller);
-        return loadAfterChange(call.table(), call.client);
+        return loadAfterChange(call.table(), call);
     }
 
     private Reply dropTable(Call call) {
@@ -220,18 +221,17 @@ public final class IcebergCatalog {
     }
 
     /** The change stands even if this fails, so the client must not be told that it was refused. */
-    private Reply loadAfterChange(String table, ClientKind client) {
+    private Reply loadAfterChange(String table, Call call) {
         try {
-            return load(table, client);
+            return load(table, call, Occasion.COMMIT);
         } catch (TidemarkException e) {
             throw ErrorCode.INTERNAL.error("The change was made, but the table cannot be loaded: " + e.getMessage(), e);
         }
     }
 
-    private Reply load(String table, ClientKind client) {
-        TableLoader.Loaded loaded = loader.load(
-                server, table, client == ClientKind.PLANNING ? TableLoader.Audience.PLANNED : TableLoader.Audience.ANY);
-        return loaded(loaded.metadata(), loaded.location(), client);
+    private Reply load(String table, Call call, Occasion occasion) {
+        TableLoader.Loaded loaded = loader.load(server, table, call.client.audience(call.dialect, occasion));
+        return loaded(loaded.metadata(), loaded.location(), call.client);
     }
 
     private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {
@@ -239,7 +239,8 @@ public final class IcebergCatalog {
         if (location != null) {
             reply.put("metadata-location", location);
         }
-        reply.putObject("config").put("scan-planning-mode", client == ClientKind.MANIFESTS ? "client" : "server");
+        ObjectNode config = reply.putObject("config");
+        client.plansOnServer().ifPresent(plans -> config.put("scan-planning-mode", plans ? "server" : "client"));
         return Reply.of(reply.set("metadata", metadata));
     }
 

@@ -80,6 +80,10 @@ public record Committed(
             }
         }
         draft.noteWrite(terms);
+        if (terms.writer() != null) {
+            draft.ledger = draft.ledger.withLastOf(
+                    terms.writer().name(), draft.snapshots.lastEntry().getValue());
+        }
         FileSet.Totals before = draft.before.files().live();
         FileSet.Totals after = draft.files.live();
         draft.note(

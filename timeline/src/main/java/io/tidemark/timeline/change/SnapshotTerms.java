@@ -1,6 +1,9 @@
 package io.tidemark.timeline.change;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Writers;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,15 +12,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the snapshot's id, or 0 for the commit's instant
  * @param unchangedSince if set, the commit is refused when another came after this instant
+ * @param writer if set, the snapshot is kept among the table's {@link Writers}
  */
 public record SnapshotTerms(
-        long id, Map<String, String> summary, @Nullable Long unchangedSince) {
+        long id,
+        Map<String, String> summary,
+        @Nullable Long unchangedSince,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer) {
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
+
+    /** @param seen the instant that the writer began from. A later commit of the same writer refuses this one. */
+    public record Writer(String name, long seen) {}
+
+    public SnapshotTerms(long id, Map<String, String> summary, @Nullable Long unchangedSince) {
+        this(id, summary, unchangedSince, null);
+    }
 
     void check(TableState state) {
         if (unchangedSince != null && !state.snapshots().isEmpty()) {
             long lastWrite = state.snapshots().lastEntry().getValue().lastWrite();
             Checks.require(lastWrite <= unchangedSince, "Another commit came first, at instant " + lastWrite);
+        }
+        if (writer != null) {
+            long own = state.ledger()
+                    .writers()
+                    .lastOf(writer.name)
+                    .map(Snapshot::instant)
+                    .orElse(0L);
+            Checks.require(own <= writer.seen, "Another commit of the same job came first, at instant " + own);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.timeline.state;
 
+import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import org.pcollections.TreePMap;
 
@@ -19,6 +21,27 @@ public record FileSet(TreePMap<Long, DataFile> byId, long nextId, Totals live, T
                     rows + (long) sign * file.rows(),
                     bytes + sign * file.source().size());
         }
+    }
+
+    /** The files that an instant added, in id order. */
+    public Collection<DataFile> addedAt(long instant) {
+        return byId.subMap(firstIdFrom(instant), firstIdFrom(instant + 1)).values();
+    }
+
+    /** Ids rise with the instants that add them. */
+    private long firstIdFrom(long instant) {
+        long low = 0;
+        long high = nextId;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            Map.Entry<Long, DataFile> next = byId.ceilingEntry(middle);
+            if (next == null || next.getValue().addedAt() >= instant) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
     }
 
     public FileSet add(DataFile file) {

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.UploadName;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.pcollections.TreePMap;
@@ -15,9 +16,14 @@ import org.pcollections.TreePMap;
  * @param takenIn files taken in place or voided, remembered for good because their age says nothing
  * @param voidBefore uploads with an earlier basis can no longer be committed
  * @param marks a few instants with their times, from which cleanup picks the next {@code voidBefore}
+ * @param writers none if absent
  */
-public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks) {
-    static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty());
+public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks, Writers writers) {
+    static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty(), Writers.NONE);
+
+    public Ledger {
+        writers = Objects.requireNonNullElse(writers, Writers.NONE);
+    }
 
     /** What a commit uses up. */
     public record Claim(String requestId, List<UploadName> uploads, List<String> files) {}
@@ -66,7 +72,7 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         for (String file : files) {
             used = canStillCommit(file) ? used.plus(file, instant, 0) : used;
         }
-        return new Ledger(recent, used, voidBefore, marks);
+        return new Ledger(recent, used, voidBefore, marks, writers);
     }
 
     public Ledger plus(Claim claim, long instant) {
@@ -78,12 +84,16 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         for (String file : claim.files()) {
             files = files.plus(file, instant, 0);
         }
-        return new Ledger(names, files, voidBefore, marks);
+        return new Ledger(names, files, voidBefore, marks, writers);
+    }
+
+    public Ledger withLastOf(String writer, Snapshot snapshot) {
+        return new Ledger(recent, takenIn, voidBefore, marks, writers.plus(writer, snapshot));
     }
 
     public Ledger marked(long instant, long timeMillis, long spacingMillis) {
         boolean due = marks.isEmpty() || Math.abs(timeMillis - marks.lastEntry().getValue()) >= spacingMillis;
-        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis)) : this;
+        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis), writers) : this;
     }
 
     public Optional<Stamp> lastMarkBy(long timeMillis) {
@@ -94,7 +104,9 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
     }
 
     public Ledger voidedBefore(long instant) {
-        return instant <= voidBefore ? this : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false));
+        return instant <= voidBefore
+                ? this
+                : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false), writers);
     }
 
     private static TidemarkException tooOld(Claim claim, String what) {

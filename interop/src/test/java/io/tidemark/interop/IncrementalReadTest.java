@@ -1,0 +1,150 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.format.schema.ColumnDefinition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.IncrementalAppendScan;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scan behind Flink's and Spark's incremental reads gets the right files or an error. A file is known by its row count. */
+class IncrementalReadTest {
+    private static final int COMMITS = 130;
+    private static final List<Long> INSTANTS = new ArrayList<>();
+
+    @TempDir
+    static Path folder;
+
+    static TestCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = new TestCluster(folder);
+        var large = create("large", List.of());
+        var writer = large.writer();
+        List<String> parts = IntStream.range(0, 600)
+                .parallel()
+                .mapToObj(_ -> writer.prepare(rows(1)))
+                .toList();
+        large.commit("load", parts).instantOrThrow();
+        for (int commit = 1; commit <= COMMITS; commit++) {
+            INSTANTS.add(writer.write("w" + commit, rows(commit)).instantOrThrow());
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "manifests", "streams"})
+    void aReaderOfALargeTableGetsTheFilesOfEachCommit(String warehouse) throws IOException {
+        try (RESTCatalog catalog = connect(warehouse)) {
+            Table table = load(catalog, "large");
+            assertThat(files(after(table, 122))).isEqualTo(commits(123, COMMITS));
+            assertThat(files(after(table, 40).toSnapshot(INSTANTS.get(49)))).isEqualTo(commits(41, 50));
+        }
+    }
+
+    @Test
+    void aReaderThatIsFurtherBehindThanTheListedCommitsFailsUnlessItAsksForMore() throws IOException {
+        try (RESTCatalog usual = connect("");
+                RESTCatalog streams = connect("streams")) {
+            Table table = load(usual, "large");
+            assertThatThrownBy(() -> files(after(table, 5))).hasMessageContaining("not a parent ancestor");
+            assertThatThrownBy(() -> files(table.newIncrementalAppendScan()))
+                    .hasStackTraceContaining("earlier-commits-are-not-listed");
+            assertThat(files(after(load(streams, "large"), 5))).isEqualTo(commits(6, COMMITS));
+            assertThat(files(load(streams, "large").newIncrementalAppendScan())).hasSize(600 + COMMITS);
+        }
+    }
+
+    @Test
+    void aClientThatSaidItOnlyWritesFails() throws IOException {
+        try (RESTCatalog catalog = connect("writers")) {
+            assertThatThrownBy(() -> files(after(load(catalog, "large"), COMMITS - 1)))
+                    .hasStackTraceContaining("no-manifests-here");
+        }
+    }
+
+    @Test
+    void aReaderFromTheStartFailsOnceThatHasExpired() throws IOException {
+        var own = create("expired", List.of());
+        own.writer().write("first", rows(1)).instantOrThrow();
+        own.writer().write("second", rows(2)).instantOrThrow();
+        try (RESTCatalog catalog = connect("")) {
+            assertThat(files(load(catalog, "expired").newIncrementalAppendScan()))
+                    .isEqualTo(commits(1, 2));
+            own.clean(Duration.ZERO);
+            assertThatThrownBy(() -> files(load(catalog, "expired").newIncrementalAppendScan()))
+                    .hasStackTraceContaining("earlier-commits-are-not-listed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "manifests"})
+    void aReaderOfAKeyedTableFailsWhereItWouldSkipCommits(String warehouse) throws IOException {
+        var writer = create("keyed_" + warehouse, List.of("id")).writer();
+        List<Long> instants = IntStream.rangeClosed(1, 3)
+                .mapToObj(commit -> writer.write("w" + commit, rows(commit)).instantOrThrow())
+                .toList();
+        try (RESTCatalog catalog = connect(warehouse)) {
+            IncrementalAppendScan all = load(catalog, "keyed_" + warehouse).newIncrementalAppendScan();
+            for (IncrementalAppendScan scan : List.of(
+                    all,
+                    all.fromSnapshotExclusive(instants.get(1)),
+                    all.fromSnapshotExclusive(instants.get(0)).toSnapshot(instants.get(1)))) {
+                assertThatThrownBy(() -> files(scan)).hasStackTraceContaining("cannot-pass-an-upsert");
+            }
+        }
+    }
+
+    private static io.tidemark.client.Table create(String name, List<String> key) {
+        return cluster.client.createTable(name, List.of(new ColumnDefinition("id", "int", true)), key, null);
+    }
+
+    private static RESTCatalog connect(String warehouse) {
+        return StockClients.connect(cluster.url(0), warehouse.isEmpty() ? Map.of() : Map.of("warehouse", warehouse));
+    }
+
+    private static Table load(RESTCatalog catalog, String name) {
+        return catalog.loadTable(TableIdentifier.of("default", name));
+    }
+
+    private static List<Object[]> rows(int count) {
+        return IntStream.range(0, count).mapToObj(id -> new Object[] {id}).toList();
+    }
+
+    private static IncrementalAppendScan after(Table table, int commit) {
+        return table.newIncrementalAppendScan().fromSnapshotExclusive(INSTANTS.get(commit - 1));
+    }
+
+    private static List<Long> commits(int first, int last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+
+    private static List<Long> files(IncrementalAppendScan scan) throws IOException {
+        List<Long> rowCounts = new ArrayList<>();
+        try (var tasks = scan.planFiles()) {
+            tasks.forEach(task -> rowCounts.add(task.file().recordCount()));
+        }
+        return rowCounts.stream().sorted().toList();
+    }
+}
