@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
     @JsonSubTypes.Type(DropTable.class),
     @JsonSubTypes.Type(Compact.class),
     @JsonSubTypes.Type(Clean.class),
+    @JsonSubTypes.Type(Repair.class),
     @JsonSubTypes.Type(CreateIndex.class),
     @JsonSubTypes.Type(LimitIndex.class),
     @JsonSubTypes.Type(AbortIndex.class),

@@ -9,6 +9,8 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.repair.Digests;
 import io.tidemark.engine.settling.Packing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.timeline.log.Timeline;
@@ -32,6 +34,8 @@ public final class TableJobs {
 
     private final Term term;
     private final Packing packing;
+    private final UnreadableFiles unreadable;
+    private final Digests digests;
     private final Settling settling;
     private final Compaction compaction;
     private final Cleanup cleanup;
@@ -45,8 +49,10 @@ public final class TableJobs {
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
         this.term = term;
         this.packing = new Packing(term);
-        this.settling = new Settling(term, packing);
-        this.compaction = new Compaction(term);
+        this.unreadable = new UnreadableFiles(term);
+        this.digests = new Digests(term);
+        this.settling = new Settling(term, packing, unreadable);
+        this.compaction = new Compaction(term, unreadable);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
@@ -82,9 +88,21 @@ public final class TableJobs {
     /** Settles first, because compaction takes only settled files. */
     public void compact(Effort effort) {
         compactRounds.run(() -> {
+            unreadable.forget();
             settling.catchUp(effort);
             compaction.round(effort);
+            unreadable.requireNone();
         });
+    }
+
+    void settle() {
+        compactRounds.run(() -> settling.catchUp(Effort.REQUESTED));
+    }
+
+    /** Withdrawn files leave the state at once, or indexes would go on trying to cover them. */
+    void afterRepair() {
+        unreadable.forget();
+        expireRounds.run(() -> cleanup.expire(retention(), 0, Effort.REQUESTED));
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
@@ -106,11 +124,16 @@ public final class TableJobs {
             Tail now = term.state().tail();
             boolean owed = compactionMayBeOwed && !now.inRound();
             compactionMayBeOwed = false;
-            if (now.inRound() || now.unsettledBy(Long.MAX_VALUE)) {
+            if (!urgent) {
+                term.lifetime().attempt("Taking digests", digests::round);
+            }
+            if (now.inRound()
+                    || now.unsettledBy(Long.MAX_VALUE)
+                    || !now.behind().isEmpty()) {
                 if (owed) {
-                    compaction.round(Effort.BACKGROUND);
+                    term.lifetime().attempt("Compacting", () -> compaction.round(Effort.BACKGROUND));
                 }
-                settling.round(Effort.BACKGROUND);
+                term.lifetime().attempt("Settling", () -> settling.round(Effort.BACKGROUND));
             }
             compaction.round(Effort.BACKGROUND);
         });

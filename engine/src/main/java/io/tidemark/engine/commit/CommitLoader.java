@@ -49,6 +49,7 @@ final class CommitLoader {
     private final Commit commit;
     private final TableSpec table;
     private final boolean firstImport;
+    private final boolean imports;
     private final List<PartToken> tokens;
     private final List<String> files;
     private final @Nullable CatalogFiles catalog;
@@ -65,6 +66,7 @@ final class CommitLoader {
                 && Committed.neverWritten(state)
                 && commit.parts().isEmpty()
                 && !commit.upsert();
+        this.imports = Committed.neverWritten(state) && !commit.upsert();
         this.tokens = commit.parts().stream().map(PartToken::parse).toList();
         this.catalog = commit.catalog();
         this.files = catalog == null
@@ -143,7 +145,8 @@ final class CommitLoader {
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
                         : catalog.deleted().vectors(),
-                catalog == null ? SnapshotTerms.NONE : catalog.terms());
+                catalog == null ? SnapshotTerms.NONE : catalog.terms(),
+                !imports);
     }
 
     private void keepEntries(Slice slice, byte[] bytes) {

@@ -7,6 +7,7 @@ import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.timeline.change.Settled;
@@ -32,16 +33,21 @@ public final class Settling {
 
     private final Term term;
     private final Packing packing;
+    private final UnreadableFiles unreadable;
     private volatile boolean metDamage;
 
-    public Settling(Term term, Packing packing) {
+    public Settling(Term term, Packing packing, UnreadableFiles unreadable) {
         this.term = term;
         this.packing = packing;
+        this.unreadable = unreadable;
     }
 
     /** Settles the commits up to the present, in as many rounds as their keys need. */
     public void catchUp(Effort effort) {
         long goal = term.state().instant();
+        if (!term.state().tail().behind().isEmpty()) {
+            round(effort);
+        }
         while (term.state().tail().unsettledBy(goal)) {
             round(effort);
         }
@@ -51,7 +57,7 @@ public final class Settling {
     public void round(Effort effort) {
         metDamage = false;
         try {
-            runRound(effort);
+            unreadable.passOver(() -> runRound(effort));
         } catch (DamagedObjectException damage) {
             metDamage = true;
             throw damage;
@@ -76,8 +82,13 @@ public final class Settling {
                     .toList();
             List<KeyGroup> keys = snapshot.tail().keysBetween(0, through);
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, keys).narrow(files);
-            job.awaitAll(divide(files, suspects).stream()
+            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, keys)
+                    .narrow(files, files.stream().anyMatch(unreadable::has));
+            // The record-key index can vouch for a file that cannot be read.
+            Map<Boolean, List<DataFile>> behind = files.stream()
+                    .collect(Collectors.groupingBy(file -> unreadable.has(file)
+                            && !(suspects.get(file.id()) instanceof int[] few && few.length == 0)));
+            job.awaitAll(divide(behind.getOrDefault(false, List.of()), suspects).stream()
                     .map(group -> job.run(
                                     new SettleFiles(
                                             snapshot.schema(), keys, group, among(group, suspects), job.output()),
@@ -88,7 +99,12 @@ public final class Settling {
                                     group.stream().map(DataFile::id).toList(),
                                     vectors.byFile()))))
                     .toList());
-            job.await(job.record(new Settled(job.pin(), through)));
+            job.await(job.record(new Settled(
+                    job.pin(),
+                    through,
+                    behind.getOrDefault(true, List.of()).stream()
+                            .map(DataFile::id)
+                            .toList())));
         }
     }
 

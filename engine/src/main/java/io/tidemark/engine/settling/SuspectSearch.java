@@ -49,7 +49,7 @@ final class SuspectSearch {
     }
 
     /** By file id, the only positions that need checking, which may be none. An absent file needs all checked. */
-    Map<Long, int[]> narrow(List<DataFile> files) {
+    Map<Long, int[]> narrow(List<DataFile> files, boolean atAnyCost) {
         Map<Long, int[]> narrowed = new TreeMap<>();
         long keys = KeyGroup.keyCount(tail);
         Index index = recordKeyIndex(job.snapshot()).orElse(null);
@@ -57,7 +57,7 @@ final class SuspectSearch {
             return narrowed;
         }
         // Updates of old keys spread over the whole table, so its size says how thinly a run's suspects lie.
-        long rowsPerKey = term.settings().settleRowsPerKey();
+        long rowsPerKey = atAnyCost ? 0 : term.settings().settleRowsPerKey();
         if (files.stream().mapToLong(DataFile::rows).sum() / keys < rowsPerKey) {
             return narrowed;
         }

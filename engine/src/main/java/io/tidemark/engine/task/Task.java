@@ -8,6 +8,7 @@ import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.settling.FindSuspects;
 import io.tidemark.engine.settling.PackKeys;
 import io.tidemark.engine.settling.SettleFiles;
@@ -23,6 +24,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(FindSuspects.class),
     @JsonSubTypes.Type(SettleFiles.class),
     @JsonSubTypes.Type(CompactFiles.class),
+    @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(DeleteObjects.class)
 })

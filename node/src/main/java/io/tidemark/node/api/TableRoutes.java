@@ -55,7 +55,8 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
         Retention retention = new Retention(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),
-                request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()));
+                request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()),
+                request.value("erase_seconds").isEmpty());
         TableDefinition definition = new TableDefinition(request.text("name"), schema, retention);
         TableState table = server.createTable(server.vacancy(definition.name(), exchange::clientWaiting), definition);
         LOG.info("Created table {} with id {}", table.name(), table.id());

@@ -24,6 +24,8 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Settled.class, name = "settled"),
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
+    @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),
+    @JsonSubTypes.Type(value = FilesWithdrawn.class, name = "files-withdrawn"),
     @JsonSubTypes.Type(value = IndexPlanned.class, name = "index-planned"),
     @JsonSubTypes.Type(value = IndexLimited.class, name = "index-limited"),
     @JsonSubTypes.Type(value = IndexReadied.class, name = "index-readied"),

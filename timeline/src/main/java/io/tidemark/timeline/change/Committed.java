@@ -20,10 +20,25 @@ import java.util.OptionalLong;
  *
  * @param firstImport the files go into a keyed table that was never written, so they carry no keys
  * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
+ * @param registers its files from outside the store are a writer's, and not an import
  */
 public record Committed(
-        Ledger.Claim claim, List<Part> parts, boolean firstImport, Map<Integer, VectorRef> vectors, SnapshotTerms terms)
+        Ledger.Claim claim,
+        List<Part> parts,
+        boolean firstImport,
+        Map<Integer, VectorRef> vectors,
+        SnapshotTerms terms,
+        boolean registers)
         implements Change {
+    public Committed(
+            Ledger.Claim claim,
+            List<Part> parts,
+            boolean firstImport,
+            Map<Integer, VectorRef> vectors,
+            SnapshotTerms terms) {
+        this(claim, parts, firstImport, vectors, terms, false);
+    }
+
     public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport) {
         this(claim, parts, firstImport, Map.of(), SnapshotTerms.NONE);
     }
@@ -75,7 +90,8 @@ public record Committed(
                                 i,
                                 DataFile.NOT_REMOVED,
                                 settledThrough,
-                                vector == null ? null : vector.since(draft.timeMillis)),
+                                vector == null ? null : vector.since(draft.timeMillis),
+                                registers && data.outsideStore()),
                         parts.get(i).entries());
             }
         }

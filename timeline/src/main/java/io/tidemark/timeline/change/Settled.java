@@ -3,10 +3,24 @@ package io.tidemark.timeline.change;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
-/** Every retained file of the pin's snapshot is now settled through an instant. */
-public record Settled(long pin, long through) implements Change {
+/**
+ * Every retained file of the pin's snapshot is now settled through an instant.
+ *
+ * @param behind but for these, which could not be read. The tail keeps the keys that they still need.
+ */
+public record Settled(long pin, long through, List<Long> behind) implements Change {
+    public Settled {
+        behind = Objects.requireNonNullElse(behind, List.of());
+    }
+
+    public Settled(long pin, long through) {
+        this(pin, through, List.of());
+    }
+
     @Override
     public Verdict decide(TableState state) {
         Checks.pin(state, pin);
@@ -25,7 +39,13 @@ public record Settled(long pin, long through) implements Change {
         LongStream compactions = draft.pins.values().stream()
                 .filter(held -> held.kind() == Pin.Kind.COMPACT)
                 .mapToLong(Pin::settledThrough);
-        draft.tail = draft.tail.settled(
-                through, fileIds, LongStream.concat(newFiles, compactions).reduce(through, Math::min));
+        long floor = LongStream.concat(newFiles, compactions).reduce(through, Math::min);
+        for (long id : behind) {
+            if (draft.before.file(id) instanceof DataFile file) {
+                draft.files = draft.files.replace(file);
+                floor = Math.min(floor, file.settledThrough());
+            }
+        }
+        draft.tail = draft.tail.settled(through, fileIds, floor).leaving(behind);
     }
 }

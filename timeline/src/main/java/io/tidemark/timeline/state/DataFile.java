@@ -1,5 +1,6 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.parquet.ParquetSource;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param part its place among the parts of the commit that added it
  * @param settledThrough every commit up to this instant that supersedes one of its rows is in its vector
+ * @param registered a writer added it from outside the store, which unlike an import leaves it to compaction
  */
 public record DataFile(
         long id,
@@ -16,8 +18,33 @@ public record DataFile(
         int part,
         long removedAt,
         long settledThrough,
-        @Nullable VectorRef vector) {
+        @Nullable VectorRef vector,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean registered) {
     public static final long NOT_REMOVED = Long.MAX_VALUE;
+
+    public DataFile(
+            long id,
+            ParquetSource source,
+            long addedAt,
+            int part,
+            long removedAt,
+            long settledThrough,
+            @Nullable VectorRef vector) {
+        this(id, source, addedAt, part, removedAt, settledThrough, vector, false);
+    }
+
+    /** Whether an import brought it, so that it stays in place until its owner asks otherwise. */
+    public boolean imported() {
+        return source.outsideStore() && !registered;
+    }
+
+    public int deadRows() {
+        return vector == null ? 0 : vector.deadRows();
+    }
+
+    public DataFile withSource(ParquetSource same) {
+        return new DataFile(id, same, addedAt, part, removedAt, settledThrough, vector, registered);
+    }
 
     public int rows() {
         return source.rows();
@@ -32,14 +59,14 @@ public record DataFile(
     }
 
     public DataFile withRemovedAt(long instant) {
-        return new DataFile(id, source, addedAt, part, instant, settledThrough, vector);
+        return new DataFile(id, source, addedAt, part, instant, settledThrough, vector, registered);
     }
 
     public DataFile withVector(VectorRef grown) {
-        return new DataFile(id, source, addedAt, part, removedAt, settledThrough, grown);
+        return new DataFile(id, source, addedAt, part, removedAt, settledThrough, grown, registered);
     }
 
     public DataFile withSettledThrough(long instant) {
-        return new DataFile(id, source, addedAt, part, removedAt, instant, vector);
+        return new DataFile(id, source, addedAt, part, removedAt, instant, vector, registered);
     }
 }

@@ -24,6 +24,7 @@ public record Event(
         COMMIT,
         IMPORT,
         COMPACT,
+        REPAIR,
         ADD_COLUMN,
         UPGRADE,
         PLAN,

@@ -15,6 +15,7 @@ public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
         INDEX,
         CLEAN,
         READ,
+        REPAIR,
         PACK
     }
 }

@@ -9,14 +9,16 @@ import java.time.Duration;
  * @param instantSeconds how long an instant stays readable after a later one replaced it
  * @param requestSeconds how long request ids are remembered and uploads can be committed
  * @param eraseSeconds how long a dead row, or a dead file's index entries, may stay in a file that is otherwise fine
+ * @param keepsImports the owner did not choose that period, so it does not have imported files rewritten
  */
-public record Retention(long instantSeconds, long requestSeconds, long eraseSeconds) {
+public record Retention(long instantSeconds, long requestSeconds, long eraseSeconds, boolean keepsImports) {
     private static final long MAX_SECONDS = Duration.ofDays(36_500).toSeconds();
 
     public static final Retention DEFAULT = new Retention(
             Duration.ofHours(1).toSeconds(),
             Duration.ofDays(1).toSeconds(),
-            Duration.ofDays(10).toSeconds());
+            Duration.ofDays(10).toSeconds(),
+            true);
 
     public Retention {
         for (long seconds : new long[] {instantSeconds, requestSeconds, eraseSeconds}) {
@@ -27,7 +29,11 @@ public record Retention(long instantSeconds, long requestSeconds, long eraseSeco
         }
     }
 
+    public Retention(long instantSeconds, long requestSeconds, long eraseSeconds) {
+        this(instantSeconds, requestSeconds, eraseSeconds, false);
+    }
+
     public Retention withInstantSeconds(long seconds) {
-        return new Retention(seconds, requestSeconds, eraseSeconds);
+        return new Retention(seconds, requestSeconds, eraseSeconds, keepsImports);
     }
 }

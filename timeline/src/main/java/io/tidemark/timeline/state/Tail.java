@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The commits whose keys some file is not yet settled past. One round settles a whole snapshot, so its outcome is two
@@ -17,6 +18,7 @@ import org.pcollections.TreePMap;
  * @param settledThrough the instant of the last finished round
  * @param settledFileIds that round's snapshot held the file ids below this
  * @param begunThrough the instant of the last round that settled any file
+ * @param behind the ids of files that the last round could not read. Each keeps its own settled instant.
  */
 public record Tail(
         TreePMap<Long, TailCommit> commits,
@@ -24,12 +26,14 @@ public record Tail(
         long keyCount,
         long settledThrough,
         long settledFileIds,
-        long begunThrough) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), TreePMap.empty(), 0, 0, 0, 0);
+        long begunThrough,
+        TreePSet<Long> behind) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), TreePMap.empty(), 0, 0, 0, 0, TreePSet.empty());
 
     public Tail {
         // Checkpoints before version 3 have no packs.
         packs = Objects.requireNonNullElse(packs, TreePMap.empty());
+        behind = Objects.requireNonNullElse(behind, TreePSet.empty());
     }
 
     /** The commits after one instant and up to another. */
@@ -78,21 +82,33 @@ public record Tail(
         return begunThrough > settledThrough;
     }
 
+    /** A copy of a file that is not would be superseded by the keys of the file's own commit. */
+    public boolean isPastOwnCommit(DataFile file) {
+        return file.settledThrough() >= file.addedAt() || !commits.containsKey(file.addedAt());
+    }
+
     public Tail plus(TailCommit commit) {
         return withCommits(commits.plus(commit.instant(), commit), keyCount + commit.keyCount());
     }
 
     public Tail plus(TailPack pack) {
         return new Tail(
-                commits, packs.plus(pack.first(), pack), keyCount, settledThrough, settledFileIds, begunThrough);
+                commits,
+                packs.plus(pack.first(), pack),
+                keyCount,
+                settledThrough,
+                settledFileIds,
+                begunThrough,
+                behind);
     }
 
     public Tail withCommits(TreePMap<Long, TailCommit> all, long theirKeys) {
-        return new Tail(all, packs, theirKeys, settledThrough, settledFileIds, begunThrough);
+        return new Tail(all, packs, theirKeys, settledThrough, settledFileIds, begunThrough, behind);
     }
 
     public Tail begun(long through) {
-        return new Tail(commits, packs, keyCount, settledThrough, settledFileIds, Math.max(begunThrough, through));
+        return new Tail(
+                commits, packs, keyCount, settledThrough, settledFileIds, Math.max(begunThrough, through), behind);
     }
 
     /** After a round; {@code floor} is an instant that every file and running compaction is settled through. */
@@ -105,11 +121,16 @@ public record Tail(
                 keyCount - forgotten,
                 through,
                 fileIds,
-                begunThrough);
+                begunThrough,
+                behind);
+    }
+
+    public Tail leaving(List<Long> fileIds) {
+        return new Tail(commits, packs, keyCount, settledThrough, settledFileIds, begunThrough, TreePSet.from(fileIds));
     }
 
     DataFile current(DataFile file) {
-        return file.id() < settledFileIds && file.settledThrough() < settledThrough
+        return file.id() < settledFileIds && file.settledThrough() < settledThrough && !behind.contains(file.id())
                 ? file.withSettledThrough(settledThrough)
                 : file;
     }

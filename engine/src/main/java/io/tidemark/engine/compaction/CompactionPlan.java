@@ -1,0 +1,152 @@
+package io.tidemark.engine.compaction;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Chooses one round's rewrites. It takes only settled files, so compaction never reads the tail. A background round has
+ * a budget, and spends it on the most useful work first.
+ */
+public record CompactionPlan(TableState state, Settings settings, Effort effort, long nowMillis) {
+    private static final int SMALL_FRACTION = 8;
+    private static final int MOST_INPUTS = 1024;
+
+    /** The budget, in full output files. Settling waits for the round, so a backlog is worked off over several. */
+    private static final int OUTPUTS_PER_SLOT = 8;
+
+    /** Erasure has a deadline, so a steady stream of small files must not use up the whole budget. */
+    private static final double SHARE_KEPT_FOR_ERASURE = 0.25;
+
+    /** Groups of files, each to become one. */
+    List<List<DataFile>> choose(Predicate<DataFile> readable, int slots) {
+        List<DataFile> files = state.filesAt(state.instant())
+                .filter(this::settled)
+                .filter(readable)
+                .toList();
+        Set<Long> due = dueForErasure(files);
+        Predicate<DataFile> erased = file -> due.contains(file.id());
+        Predicate<DataFile> worthItAlone = erased.or(file -> movable(file) && wasteful(file));
+        Map<Boolean, List<List<DataFile>>> byErasure = files.stream()
+                .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
+                .collect(Collectors.groupingBy(
+                        file -> state.schema().keyed() ? file.settledThrough() : 0, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(alike -> Groups.packed(alike, this::cost).stream())
+                .filter(group -> group.size() > 1 || worthItAlone.test(group.getFirst()))
+                .sorted(Comparator.comparingDouble(this::gainPerCost).reversed())
+                .collect(Collectors.groupingBy(group -> group.stream().anyMatch(erased)));
+        List<List<DataFile>> erasures = byErasure.getOrDefault(true, List.of()).stream()
+                .sorted(Comparator.comparingLong(
+                        group -> group.stream().mapToLong(this::deadline).min().orElseThrow()))
+                .toList();
+        double budget = effort == Effort.BACKGROUND ? (double) OUTPUTS_PER_SLOT * slots : Double.POSITIVE_INFINITY;
+        double kept = Math.min(budget * SHARE_KEPT_FOR_ERASURE, costOf(erasures));
+        List<List<DataFile>> useful = within(byErasure.getOrDefault(false, List.of()), budget - kept);
+        return Stream.concat(useful.stream(), within(erasures, budget - costOf(useful)).stream())
+                .toList();
+    }
+
+    /** Whether compaction will soon join it to others by itself. */
+    public static boolean joinable(DataFile file, Settings settings) {
+        return !file.imported() && small(file, settings);
+    }
+
+    /**
+     * A file is rewritten as late as its deadline allows, at a pace of the whole table in one period. Files whose rows
+     * died together are then spread over the period, and no file is rewritten earlier than those behind it demand.
+     */
+    private Set<Long> dueForErasure(List<DataFile> files) {
+        Retention retention = state.header().retention();
+        double millisPerByte = retention.eraseSeconds()
+                * 1000.0
+                / Math.max(1, state.files().live().bytes());
+        List<DataFile> lastFirst = files.stream()
+                .filter(file -> file.vector() != null)
+                .filter(file -> effort == Effort.PURGE || !(file.imported() && retention.keepsImports()))
+                .sorted(Comparator.comparingLong(this::deadline))
+                .toList()
+                .reversed();
+        Set<Long> due = new HashSet<>();
+        double latest = Double.POSITIVE_INFINITY;
+        for (DataFile file : lastFirst) {
+            latest = Math.min(latest, deadline(file));
+            if (effort == Effort.PURGE || latest <= nowMillis) {
+                due.add(file.id());
+            }
+            latest -= file.source().size() * millisPerByte;
+        }
+        return due;
+    }
+
+    private long deadline(DataFile file) {
+        return file.vector() instanceof VectorRef vector
+                ? vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000
+                : Long.MAX_VALUE;
+    }
+
+    private boolean movable(DataFile file) {
+        return effort != Effort.BACKGROUND || !file.imported();
+    }
+
+    private boolean settled(DataFile file) {
+        return file.settledThrough() >= state.tail().settledThrough()
+                && state.tail().isPastOwnCommit(file);
+    }
+
+    private boolean wasteful(DataFile file) {
+        return (effort == Effort.PURGE && file.source().binding().quirk() != null)
+                || file.deadRows() * 4L >= file.rows()
+                || (effort == Effort.REQUESTED && file.vector() != null && small(file, settings));
+    }
+
+    /** A scan saves a file's requests for each input but one, and a full file's worth of dead rows counts as one more. */
+    private double gainPerCost(List<DataFile> group) {
+        double dead = group.stream()
+                .mapToDouble(file -> share(file, settings) * file.deadRows() / file.rows())
+                .sum();
+        return (group.size() - 1 + dead)
+                / group.stream().mapToDouble(this::cost).sum();
+    }
+
+    private List<List<DataFile>> within(List<List<DataFile>> groups, double budget) {
+        int count = 0;
+        for (double spent = 0; count < groups.size() && spent < budget; count++) {
+            spent += costOf(groups.subList(count, count + 1));
+        }
+        return groups.subList(0, count);
+    }
+
+    private double costOf(List<List<DataFile>> groups) {
+        return groups.stream().flatMap(List::stream).mapToDouble(this::cost).sum();
+    }
+
+    private double cost(DataFile file) {
+        return Math.max(share(file, settings), 1.0 / MOST_INPUTS);
+    }
+
+    private static boolean small(DataFile file, Settings settings) {
+        return share(file, settings) * SMALL_FRACTION < 1;
+    }
+
+    /** Of a full output file. */
+    private static double share(DataFile file, Settings settings) {
+        return Math.max(
+                (double) file.rows() / settings.fileRows(),
+                (double) file.source().size() / settings.fileBytes());
+    }
+}

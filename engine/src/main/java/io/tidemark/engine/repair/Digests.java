@@ -1,0 +1,49 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.engine.compaction.CompactionPlan;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Takes the digests of files taken in place, a few in each round of upkeep, so that a later repair has proof. */
+public final class Digests {
+    /** A trickle: an import of any size is not read in bulk unless its owner asks. */
+    private static final double BYTES_PER_ROUND = 256 << 20;
+
+    private static final int FILES_PER_ROUND = 256;
+
+    private final Term term;
+    private final Set<Long> changed = new HashSet<>();
+
+    public Digests(Term term) {
+        this.term = term;
+    }
+
+    /** Files with dead rows come first, because any other can be indexed afresh for lack of proof. */
+    public void round() {
+        TableState state = term.state();
+        List<DataFile> wanted = state.filesAt(state.instant())
+                .filter(file -> lacksDigest(file) && !changed.contains(file.id()))
+                .filter(file -> !CompactionPlan.joinable(file, term.settings()))
+                .sorted(Comparator.comparing((DataFile file) -> file.vector() == null))
+                .limit(FILES_PER_ROUND)
+                .toList();
+        if (!wanted.isEmpty()) {
+            List<DataFile> first = Groups.packed(wanted, file -> file.source().size() / BYTES_PER_ROUND)
+                    .getFirst();
+            new Examiner(term)
+                    .accept(first, List.of(), false, Effort.BACKGROUND)
+                    .forEach(finding -> changed.add(finding.file().id()));
+        }
+    }
+
+    static boolean lacksDigest(DataFile file) {
+        return file.source().etag() != null && file.source().digest() == null;
+    }
+}

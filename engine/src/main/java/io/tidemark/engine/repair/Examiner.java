@@ -1,0 +1,73 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.identity.Examination;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.change.FilesAccepted;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Has workers read files, and records the ETag and digest of each that is still the one committed. */
+record Examiner(Term term) {
+    private static final int FILES_PER_TASK = 64;
+
+    /** Each batch has its own pin and record, so a long repair keeps its progress and does not hold up cleanup. */
+    private static final int FILES_PER_BATCH = 1000;
+
+    record Finding(DataFile file, Examination examined) {}
+
+    /** Returns what it found of the other files. With {@code trusted}, the same size and footer suffice. */
+    List<Finding> accept(List<DataFile> files, List<Column> decoded, boolean trusted, Effort effort) {
+        return Groups.ofSize(files, FILES_PER_BATCH).stream()
+                .flatMap(batch -> acceptBatch(batch, decoded, trusted, effort).stream())
+                .toList();
+    }
+
+    private List<Finding> acceptBatch(List<DataFile> batch, List<Column> decoded, boolean trusted, Effort effort) {
+        try (Job job = Job.pinned(term, Pin.Kind.REPAIR, effort.patience())) {
+            List<DataFile> files = batch.stream()
+                    .filter(file -> job.snapshot().retains(file.id()))
+                    .map(file -> Objects.requireNonNull(job.snapshot().file(file.id())))
+                    .toList();
+            TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+            List<Examination> examined = job
+                    .awaitAll(Groups.packed(files, this::weight).stream()
+                            .map(group -> job.run(new ExamineFiles(group, decoded), tasks))
+                            .toList())
+                    .stream()
+                    .flatMap(findings -> findings.byFile().stream())
+                    .toList();
+            Map<Long, FilesAccepted.Identity> accepted = new TreeMap<>();
+            List<Finding> others = new ArrayList<>();
+            for (int i = 0; i < files.size(); i++) {
+                Examination one = examined.get(i);
+                if (one.likeness() != Examination.Likeness.SAME
+                        && !(trusted && one.likeness() == Examination.Likeness.UNPROVEN)) {
+                    others.add(new Finding(files.get(i), one));
+                } else if (files.get(i).source().etag() != null) {
+                    accepted.put(
+                            files.get(i).id(),
+                            new FilesAccepted.Identity(
+                                    Objects.requireNonNull(one.found().etag()),
+                                    Objects.requireNonNull(one.found().digest())));
+                }
+            }
+            job.await(job.record(new FilesAccepted(accepted)));
+            return others;
+        }
+    }
+
+    private double weight(DataFile file) {
+        return Math.max((double) file.source().size() / term.settings().fileBytes(), 1.0 / FILES_PER_TASK);
+    }
+}

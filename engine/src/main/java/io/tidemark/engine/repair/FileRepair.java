@@ -1,0 +1,125 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.identity.Examination;
+import io.tidemark.format.parquet.identity.FileIdentity;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.FilesWithdrawn;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a table's record of its data files in line with what the store now holds. */
+public record FileRepair(Term term) {
+    private static final String ADVICE =
+            "Restore each such file and repair again, or give it up with `--give-up FILE`.";
+
+    /** Removes files that cannot be read, with their rows. It refuses a sound one. */
+    public void giveUp(List<String> names) {
+        TableState state = term.confirmedState();
+        Map<String, List<DataFile>> byUri = state.retainedFiles()
+                .collect(Collectors.groupingBy(file -> uriOf(file.source().location())));
+        List<DataFile> files = new ArrayList<>();
+        for (String name : new LinkedHashSet<>(names)) {
+            List<DataFile> named = byUri.get(uriOf(name));
+            if (named == null) {
+                throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has no file " + name
+                        + ". Name it as the error did, unless it has been given up already.");
+            }
+            files.addAll(named);
+        }
+        Set<Long> unsound =
+                idsOf(new Examiner(term).accept(files, state.schema().columns(), false, Effort.REQUESTED));
+        for (DataFile file : files) {
+            if (!unsound.contains(file.id())) {
+                throw ErrorCode.REFUSED.error("Cannot give up " + file.source().location() + ": it can be read");
+            }
+        }
+        term.record(new FilesWithdrawn(List.copyOf(unsound), Map.of()));
+    }
+
+    /**
+     * Accepts the files that are proven the same, and indexes afresh those that need no proof. Then it throws if any
+     * are left.
+     *
+     * @param settle runs first if a file must be past its own commit
+     */
+    public void accept(boolean trusted, boolean digestAll, Runnable settle) {
+        List<DataFile> files = term.confirmedState().retainedFiles().toList();
+        Map<String, ObjectInfo> present = new FileIdentity(
+                        term.node().store(), term.scheduler(), term.node().cache())
+                .find(files.stream().map(file -> file.source().location()).toList());
+        List<DataFile> doubtful = files.stream()
+                .filter(file ->
+                        !unchanged(file.source(), present.get(file.source().location()))
+                                || (digestAll && Digests.lacksDigest(file)))
+                .toList();
+        List<Examiner.Finding> left = new Examiner(term).accept(doubtful, List.of(), trusted, Effort.REQUESTED);
+        if (left.stream()
+                .anyMatch(finding -> unproven(finding) && !term.state().tail().isPastOwnCommit(finding.file()))) {
+            settle.run();
+        }
+        TableState state = term.confirmedState();
+        Map<Long, ParquetSource> successors = new TreeMap<>();
+        for (Examiner.Finding finding : left) {
+            if (unproven(finding)
+                    && state.file(finding.file().id()) instanceof DataFile file
+                    && FilesWithdrawn.canSucceed(state, file)) {
+                successors.put(file.id(), finding.examined().found());
+            }
+        }
+        TableState after = term.record(new FilesWithdrawn(List.copyOf(successors.keySet()), successors))
+                .state();
+        report(left.stream()
+                .filter(finding -> after.retains(finding.file().id()))
+                .toList());
+    }
+
+    private static void report(List<Examiner.Finding> left) {
+        if (!left.isEmpty()) {
+            throw UnreadableFiles.report(
+                    left.stream()
+                            .map(finding -> "Cannot accept "
+                                    + finding.file().source().location() + ": "
+                                    + finding.examined().problem()
+                                    + (unproven(finding) ? ", and its deleted rows are known only by position" : ""))
+                            .toList(),
+                    left.stream().anyMatch(FileRepair::unproven)
+                            ? ADVICE + " If you know its bytes to be the same, add `--trust`."
+                            : ADVICE);
+        }
+    }
+
+    private static boolean unchanged(ParquetSource source, @Nullable ObjectInfo now) {
+        return now != null
+                && now.size() == source.size()
+                && (source.etag() == null || source.etag().equals(now.etag()));
+    }
+
+    private static boolean unproven(Examiner.Finding finding) {
+        return finding.examined().likeness() == Examination.Likeness.UNPROVEN;
+    }
+
+    private static Set<Long> idsOf(List<Examiner.Finding> findings) {
+        return findings.stream().map(finding -> finding.file().id()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private String uriOf(String name) {
+        return name.startsWith("/") || Locations.isFileUri(name)
+                ? Locations.pathOf(name).toUri().toString()
+                : term.node().store().uriOf(name);
+    }
+}
