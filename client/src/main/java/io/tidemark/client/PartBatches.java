@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.core.Lookahead;
 import io.tidemark.format.part.RowCheck;
-import io.tidemark.format.part.RowSize;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -45,7 +45,7 @@ public final class Node implements AutoCloseable {
     /** One table that is slow to load must not keep the server from all the others. */
     private static final Duration LONGEST_TABLE_LOAD = Duration.ofSeconds(30);
 
-    private static final int HEAP_SHARE_OF_REQUESTS = 8;
+    
 
     /** What to stop, the last started first. */
     private final Deque<Runnable> stops = new ArrayDeque<>();
@@ -102,9 +102,9 @@ public final class Node implements AutoCloseable {
         NodeMetrics metrics = new NodeMetrics();
         stops.push(metrics::close);
 
-        long requestMemory = Runtime.getRuntime().maxMemory() / HEAP_SHARE_OF_REQUESTS;
+        
         HttpServer http = new HttpServer(
-                options.address(), security, requestMemory, IcebergRoutes::errorReply, metrics.registry());
+                options.address(), security, Runtime.getRuntime().maxMemory(), IcebergRoutes::errorReply, metrics.registry());
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());

@@ -1,5 +1,6 @@
 package io.tidemark.format.part;
 
+import io.tidemark.format.schema.RowSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;

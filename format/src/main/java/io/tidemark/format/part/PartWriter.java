@@ -38,8 +38,13 @@ public final class PartWriter {
 
     /** Returns the part's token. Each row holds the values of {@link PartKind#columns}. */
     public String write(TableSpec table, PartKind kind, Iterator<Object[]> rows) {
-        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows);
-    }
+        return write(table, kind, rows, 0);
+}
+
+/** @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows */
+String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
+return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, earlierRows);
+}
 
     /**
      * Begins to encode rows while the current spec is still on its way.
@@ -47,7 +52,11 @@ public final class PartWriter {
      * @param schema that of the rows: the table's, or an earlier one
      */
     public String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows) {
-        long startNanos = scheduler.nanoTime();
+return write(schema, table, kind, rows, 0);
+}
+
+private String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
+long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
         String unique = scheduler.uniqueName();
         Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);
@@ -68,7 +77,7 @@ public final class PartWriter {
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
             DelayedRows forFile = new DelayedRows(file == null ? row -> {} : file::write);
             RowCheck check = new RowCheck(columns);
-            for (int count = 0; rows.hasNext(); count++) {
+            for (int count = earlierRows; rows.hasNext(); count++) {
                 Object[] row = check.copyOf(rows.next(), countRow(count));
                 feed.add(row, stored);
                 forFile.add(row);

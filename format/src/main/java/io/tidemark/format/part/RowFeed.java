@@ -1,6 +1,7 @@
 package io.tidemark.format.part;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 /** Hands rows from one thread to another, in batches and in bounded memory. Closing it stops the other side, wherever that is. */
 final class RowFeed implements AutoCloseable {
     private static final int BATCH_ROWS = 512;
+private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCHES_BETWEEN_CHECKS = 16;
 
     private record Batch(
@@ -24,6 +26,7 @@ final class RowFeed implements AutoCloseable {
     private CompletableFuture<Boolean> checked = CompletableFuture.completedFuture(true);
     private List<Object[]> rows = new ArrayList<>();
     private int batches;
+private long bytes;
 
     RowFeed(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -36,9 +39,11 @@ final class RowFeed implements AutoCloseable {
      */
     void add(Object[] row, CompletableFuture<?> reader) {
         rows.add(row);
-        if (rows.size() == BATCH_ROWS) {
+        bytes += RowSize.of(row);
+if (rows.size() == BATCH_ROWS || bytes >= BATCH_BYTES) {
             Batch batch = pass(false);
-            if (++batches % BATCHES_BETWEEN_CHECKS == 0) {
+            if (batches >= BATCHES_BETWEEN_CHECKS) {
+batches = 0;
                 scheduler.await(CompletableFuture.anyOf(reader, checked));
                 checked = batch.used();
             }
@@ -70,6 +75,9 @@ final class RowFeed implements AutoCloseable {
         unwritten.complete(batch);
         unwritten = batch.next();
         rows = new ArrayList<>(BATCH_ROWS);
+// A large row counts as several batches.
+batches += (int) Math.max(1, bytes / BATCH_BYTES);
+bytes = 0;
         return batch;
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.format.run;
 
 import io.tidemark.core.Buffers;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a part's entries for one index: as an {@link UnsortedShard} while they fit one, and else as a sorted one. */
@@ -26,7 +27,7 @@ public final class PartEntries {
             run.add(UnsortedShard.open(sealKept(), "a part being written"));
         }
         if (run != null) {
-            run.add(keys);
+            run.add(layout == Layout.SORTED ? KeyLimit.check(keys) : keys);
         }
     }
 

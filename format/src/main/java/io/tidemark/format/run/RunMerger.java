@@ -1,5 +1,7 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Allowance;
+import io.tidemark.core.HeapRoom;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
@@ -92,12 +94,15 @@ public final class RunMerger {
                 .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
                 .toList();
         List<Block> blocks = workspace.blocks(sources.size());
+Allowance memory = new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
         return readEach(sources.size(), number -> {
             Source source = sources.get(number);
             ShardReader shard = range.isOnlyRange()
                     ? ShardReader.openOnce(store, cache, limits, layout, source.address())
                     : ShardReader.open(store, cache, limits, layout, source.address());
-            return new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
+            MergeCursor cursor = new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
+if (layout == Layout.SORTED) { memory.take(cursor.memoryForKeys()); }
+return cursor;
         });
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyLimit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ public final class KeySetBuilder {
     private long blockBytes;
 
     public void add(KeyBatch keys) {
+KeyLimit.check(keys);
         for (int i = 0; i < keys.count(); i++) {
             add(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
         }

@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.schema.RowSize;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +20,8 @@ final class ParallelOutput implements RowOutput {
     private static final int FIRST_BATCH_ROWS = 16;
     private static final int MOST_BATCH_ROWS = 2048;
     private static final int BATCH_BYTES = 256 << 10;
+/** For rows that are suddenly far larger than those before. */
+private static final int MOST_ROW_BYTES = 2 << 20;
 
     private record Encoded(int rows, ByteArrayOutputStream text) {}
 
@@ -28,7 +31,8 @@ final class ParallelOutput implements RowOutput {
     private final Deque<CompletableFuture<Encoded>> pending = new ArrayDeque<>();
     private List<Object[]> batch = new ArrayList<>();
     private int batchRows = FIRST_BATCH_ROWS;
-    private int writtenDirectly;
+    private long batchBytes;
+private int writtenDirectly;
 
     /** {@code text} writes to {@code stream}. */
     ParallelOutput(TextOutput text, OutputStream stream, Scheduler scheduler) {
@@ -45,7 +49,8 @@ final class ParallelOutput implements RowOutput {
             return;
         }
         batch.add(row);
-        if (batch.size() >= batchRows) {
+        batchBytes += RowSize.of(row);
+if (batch.size() >= batchRows || batchBytes >= MOST_ROW_BYTES) {
             submit();
             sendUntil(BATCHES_AHEAD);
         }
@@ -69,6 +74,7 @@ final class ParallelOutput implements RowOutput {
     private void submit() {
         List<Object[]> rows = batch;
         batch = new ArrayList<>(batchRows);
+batchBytes = 0;
         pending.add(scheduler.fork(() -> {
             Encoded encoded = new Encoded(rows.size(), new ByteArrayOutputStream(BATCH_BYTES));
             text.writeLater(rows, encoded.text());

@@ -1,7 +1,9 @@
 package io.tidemark.format.text;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapRoom;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -43,11 +45,15 @@ public final class RowInput {
         };
     }
 
-    /** Reads a stored Parquet file in bounded memory. */
-    public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
+    /** Reads a stored Parquet file a page at a time. */
+public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
+ return readParquet(store, location, columns, new HeapRoom("the decoded pages of the Parquet file"));
+}
+
+public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
         Iterator<Object[]> rows = blamingInput(() -> files.open(files.inspect(location, new Schema(columns, List.of())))
-                .rows(columns));
+                .rows(columns, memory));
         return new Lookahead<>() {
             @Override
             protected Object @Nullable [] read() {

@@ -9,6 +9,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
@@ -54,28 +55,18 @@ record WriteRoutes(
     private String upload(Exchange exchange) {
         TableSpec table = server.table(Paths.table(exchange)).spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
-        List<Column> columns = kind.columns(table.schema());
-        String contentType = exchange.header("Content-Type").orElse("");
-        MediaType format = MediaType.ofContentType(contentType);
+        
         if (server.sequences(Paths.table(exchange))) {
             server.board().partBegins();
         }
-        RowInput input = new RowInput(context.scheduler());
-        PartWriter writer = new PartWriter(context.store(), context.scheduler());
-        if (format == MediaType.PARQUET) {
-            return spool.hold(
-                    exchange.body(),
-                    (store, location) -> writer.write(table, kind, input.readParquet(store, location, columns)));
-        }
-        return writer.write(
-                table, kind, input.read(format, exchange.body(), columns, CsvOptions.ofHeader(contentType)));
+        return new PartUpload(exchange).write(context, spool, table, kind);
     }
 
     private Object commit(Exchange exchange) {
         Fields request = exchange.fields("request_id", "parts", "files", "upsert");
         Commit commit = new Commit(
                 request.text("request_id"),
-                request.optionalTexts("parts").orElse(List.of()),
+                PartSeries.split(request.optionalTexts("parts").orElse(List.of())),
                 request.optionalTexts("files").orElse(List.of()),
                 request.flag("upsert"));
         Scheduler clock = context.scheduler();

@@ -2,82 +2,139 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.node.http.Lane;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** Bounds the requests in progress and their memory. What does not fit gets a quick 503. */
 final class Admission {
     /** Long enough to ride out a burst, and short enough that a client soon tries another server. */
     static final Duration PATIENCE = Duration.ofMillis(500);
+
     /** Below this a request's place in its lane is limit enough, so uploads never hold up a commit or a lookup. */
     private static final long FREE_BYTES = 64 << 10;
 
-    private final Map<Lane, Semaphore> places = new EnumMap<>(Lane.class);
-    private final List<MemoryBudget> budgets;
+    private static final Duration CUT_AFTER = Duration.ofSeconds(1);
 
-    Admission(long bytesPerPool) {
-        budgets = Arrays.stream(Pool.values())
-                .map(_ -> new MemoryBudget(bytesPerPool))
-                .toList();
+    private record Places(Semaphore free, Set<Ticket> holders) {}
+
+    private final Map<Lane, Places> lanes = new EnumMap<>(Lane.class);
+    private final MemoryBudget memory;
+
+    Admission(long heapBytes) {
+        memory = new MemoryBudget(heapBytes);
         for (Lane lane : Lane.values()) {
-            places.put(lane, new Semaphore(lane.maxConcurrent()));
+            lanes.put(lane, new Places(new Semaphore(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }
     }
 
-    Ticket admit(Lane lane) {
-        Semaphore free = Objects.requireNonNull(places.get(lane));
-        if (!free.tryAcquire()) {
-            throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
+    /** @param cut closes the request's connection */
+    Ticket admit(Lane lane, Runnable cut) {
+        Places places = Objects.requireNonNull(lanes.get(lane));
+        try {
+            if (!places.free().tryAcquire() && !(cutSlowest(places.holders()) && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS))) {
+                throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
+            }
+        } catch (InterruptedException e) {
+            throw stopping(e);
         }
-        return new Ticket(lane, free);
+        Ticket ticket = new Ticket(lane, places, cut);
+        places.holders().add(ticket);
+        return ticket;
+    }
+
+    /** The request that has waited longest for its client, if any has for this long. */
+    static Optional<Ticket> slowest(Collection<Ticket> tickets, Duration least) {
+        return tickets.stream()
+                .map(ticket -> Map.entry(ticket, ticket.pace.stalledFor()))
+                .filter(stall -> stall.getValue().compareTo(least) >= 0)
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
+    /** Returns false if none is stalled. */
+    static boolean cutSlowest(Collection<Ticket> tickets) {
+        Optional<Ticket> slowest = slowest(tickets, CUT_AFTER);
+        slowest.ifPresent(ticket -> ticket.cut.run());
+        return slowest.isPresent();
     }
 
     private static TidemarkException overloaded(String reason) {
-        return ErrorCode.UNAVAILABLE.error(
-                "This server is overloaded: " + reason + ". Try again, or use another server.");
+        return ErrorCode.UNAVAILABLE.error("This server is overloaded: " + reason + ". Try again, or use another server.");
+    }
+
+    private static TidemarkException stopping(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return ErrorCode.UNAVAILABLE.error("This server is stopping", cause);
     }
 
     /** One request's share. */
     final class Ticket implements AutoCloseable {
-        private final Lane lane;
-        private final Semaphore place;
-        private final List<MemoryBudget.Claim> claims =
-                budgets.stream().map(MemoryBudget::newClaim).toList();
+        final ClientPace pace = new ClientPace();
 
-        private Ticket(Lane lane, Semaphore place) {
+        private final Lane lane;
+        private final Places places;
+        private final Runnable cut;
+
+        /** By pool, including what has since been moved to the slow clients'. */
+        private final long[] granted = new long[Pool.values().length];
+
+        private Ticket(Lane lane, Places places, Runnable cut) {
             this.lane = lane;
-            this.place = place;
+            this.places = places;
+            this.cut = cut;
         }
 
         /** Makes room for a body of at least this size. */
         void allowBody(long bytes) {
             if (bytes > lane.maxBodyBytes()) {
-                throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes()
-                        + " bytes. Split it into several requests.");
+                throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes() + " bytes. Split it into several requests.");
             }
-
             reserve(Pool.BODIES, lane.memoryFor(bytes), PATIENCE);
         }
 
+        long sizeOf(Pool pool) {
+            return memory.sizeOf(pool);
+        }
+
+        /** Raises its claim to an estimate. One on more than there is gets all of it. */
         void reserve(Pool pool, long bytes, Duration patience) {
-            if (bytes > FREE_BYTES && !claims.get(pool.ordinal()).growTo(bytes, patience)) {
-                throw overloaded("other large requests hold its memory");
+            long more = Math.min(bytes, sizeOf(pool)) - granted[pool.ordinal()];
+            try {
+                if (bytes > FREE_BYTES && more > 0) {
+                    if (!memory.take(this, pool, more, patience)) {
+                        throw overloaded("other large requests hold its memory");
+                    }
+                    granted[pool.ordinal()] += more;
+                }
+            } catch (InterruptedException e) {
+                throw stopping(e);
             }
         }
 
         void release(Pool pool) {
-            claims.get(pool.ordinal()).release();
+            if (granted[pool.ordinal()] > 0) {
+                granted[pool.ordinal()] = 0;
+                memory.release(this, pool);
+            }
         }
 
         @Override
         public void close() {
-            claims.forEach(MemoryBudget.Claim::release);
-            place.release();
+            for (Pool pool : Pool.values()) {
+                release(pool);
+            }
+            memory.release(this, Pool.SLOW_CLIENTS);
+            places.holders().remove(this);
+            places.free().release();
         }
     }
 }

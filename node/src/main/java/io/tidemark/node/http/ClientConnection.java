@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.HttpStream;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
@@ -30,7 +31,12 @@ final class ClientConnection {
         }
     }
 
-    /** The look took the start of a pipelined request, which HTTP has the client send again after such a reply. */
+    /** Fails the read or write that the request is waiting for. */
+static void cut(Request request) {
+ request.getConnectionMetaData().getConnection().getEndPoint().close(new EofException("Its client stalled while others waited"));
+}
+
+/** The look took the start of a pipelined request, which HTTP has the client send again after such a reply. */
     private static void closeAfterReply(Request request) {
         request.addHttpStreamWrapper(stream -> new HttpStream.Wrapper(stream) {
             @Override

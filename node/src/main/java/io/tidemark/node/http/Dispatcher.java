@@ -101,10 +101,10 @@ final class Dispatcher extends Handler.Abstract {
 
     private void run(RouteTable.Match match, Request request, Response response) throws IOException {
         Route route = match.route();
-        try (Admission.Ticket ticket = admission.admit(route.lane())) {
+        try (Admission.Ticket ticket = admission.admit(route.lane(), () -> ClientConnection.cut(request))) {
             ticket.allowBody(request.getLength());
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
-            ReplyBody reply = new ReplyBody(response);
+            ReplyBody reply = new ReplyBody(response, ticket.pace);
             response.getHeaders().add(BROWSER_RULES);
             try {
                 Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply);

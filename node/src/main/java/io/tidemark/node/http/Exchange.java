@@ -144,7 +144,11 @@ public final class Exchange {
         ticket.reserve(pool, bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
     }
 
-    public void releaseMemory(Pool pool) {
+    public long sizeOf(Pool pool) {
+ return ticket.sizeOf(pool);
+}
+
+public void releaseMemory(Pool pool) {
         ticket.release(pool);
     }
 

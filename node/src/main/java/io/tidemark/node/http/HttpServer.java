@@ -2,6 +2,7 @@ package io.tidemark.node.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.http.Lane;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,11 +33,11 @@ public final class HttpServer implements AutoCloseable {
     private final ServerConnector connector;
     private final Dispatcher dispatcher;
 
-    /** Starts to listen. Each {@link Pool} gets {@code memoryBudgetBytes} of the heap. */
+    /** Starts to listen. Each {@link Pool} gets its share of {@code heapBytes}. */
     public HttpServer(
             InetSocketAddress address,
             Security security,
-            long memoryBudgetBytes,
+            long heapBytes,
             ErrorStyle errors,
             MeterRegistry metrics) {
         if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
@@ -51,7 +52,7 @@ public final class HttpServer implements AutoCloseable {
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);
         jetty = new Server(threads);
         connector = connector(jetty, address, security);
-        dispatcher = new Dispatcher(new Guard(security.token()), new Admission(memoryBudgetBytes), errors, metrics);
+        dispatcher = new Dispatcher(new Guard(security.token()), new Admission(heapBytes), errors, metrics);
         jetty.addConnector(connector);
         jetty.setHandler(new GracefulHandler(dispatcher));
         jetty.setErrorHandler((request, response, done) -> Failures.reportRefused(request, response, done, errors));

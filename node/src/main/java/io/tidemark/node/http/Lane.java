@@ -9,10 +9,11 @@ public enum Lane {
     CONTROL(256, 1L << 20, 8),
     /** Large enough to import 400,000 files at once. */
     COMMIT(512, 64L << 20, 4),
-    UPLOAD(256, 4L << 30, 8),
+    /** The body streams, and what it decodes to is claimed as it comes. */
+UPLOAD(256, 4L << 30, 0),
     LOOKUP(512, 16L << 20, 16),
     /** Iceberg clients. */
-    CATALOG(256, 16L << 20, 8),
+    CATALOG(256, 16L << 20, 32),
     /** Requests that wait for a round of background work. */
     UPKEEP(64, 1L << 20, 8),
     /** Requests that read a whole table. */
@@ -36,8 +37,8 @@ public enum Lane {
         return maxBodyBytes;
     }
 
-    /** An estimate of the heap that handling such a body takes. Large uploads stream, so theirs levels off. */
+    /** An estimate of the heap that handling such a body takes.  */
     long memoryFor(long bodyBytes) {
-        return Math.min(bodyBytes * memoryPerBodyByte, 256L << 20);
+        return bodyBytes * memoryPerBodyByte;
     }
 }

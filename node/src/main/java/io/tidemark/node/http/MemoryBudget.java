@@ -1,49 +1,71 @@
 package io.tidemark.node.http;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** A share of the heap that requests draw on. */
+/** What each request holds of each {@link Pool}. Stalled requests make way for those that could get on. */
 final class MemoryBudget {
-    private static final int KIB = 1024;
+    private static final Duration MOVE_AFTER = Duration.ofMillis(200);
+    private static final long LOOK_AGAIN_MILLIS = 50;
 
-    private final int totalKib;
-    private final Semaphore freeKib;
+    private final long heapBytes;
+    private final Map<Pool, Map<Admission.Ticket, Long>> claims = new EnumMap<>(Pool.class);
 
-    MemoryBudget(long bytes) {
-        totalKib = Math.toIntExact(bytes / KIB);
-        freeKib = new Semaphore(totalKib, true);
+    MemoryBudget(long heapBytes) {
+        this.heapBytes = heapBytes;
     }
 
-    Claim newClaim() {
-        return new Claim();
+    long sizeOf(Pool pool) {
+        return pool.bytesOf(heapBytes);
     }
 
-    /** What one request holds. */
-    final class Claim {
-        private int heldKib;
-
-        /** Returns false if there is no room in time. A claim on more than there is gets all of it. */
-        boolean growTo(long bytes, Duration patience) {
-            int neededKib = (int) Math.min(totalKib, bytes / KIB) - heldKib;
-            try {
-                if (neededKib > 0 && !freeKib.tryAcquire(neededKib, patience.toNanos(), TimeUnit.NANOSECONDS)) {
+    /** Returns false if there is no room in time. */
+    synchronized boolean take(Admission.Ticket ticket, Pool pool, long bytes, Duration patience) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (free(pool) < bytes) {
+            if (!moveOneStalled(pool)) {
+                if (System.nanoTime() - startNanos >= patience.toNanos()) {
                     return false;
                 }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                return false;
+                wait(LOOK_AGAIN_MILLIS);
             }
-            heldKib += Math.max(0, neededKib);
-            return true;
         }
+        claimsOn(pool).merge(ticket, bytes, Long::sum);
+        return true;
+    }
 
-        void release() {
-            if (heldKib > 0) {
-                freeKib.release(heldKib);
-                heldKib = 0;
-            }
+    synchronized void release(Admission.Ticket ticket, Pool pool) {
+        if (claimsOn(pool).remove(ticket) != null) {
+            notifyAll();
         }
+    }
+
+    /** If the slow clients' pool is full too, a request is cut off, and its memory comes back when it has ended. */
+    private boolean moveOneStalled(Pool pool) {
+        Admission.Ticket stalled = Admission.slowest(claimsOn(pool).keySet(), MOVE_AFTER).orElse(null);
+        if (stalled == null) {
+            return false;
+        }
+        long bytes = claimsOn(pool).getOrDefault(stalled, 0L);
+        if (free(Pool.SLOW_CLIENTS) < bytes) {
+            if (bytes > sizeOf(Pool.SLOW_CLIENTS) || !Admission.cutSlowest(claimsOn(Pool.SLOW_CLIENTS).keySet())) {
+                Admission.cutSlowest(List.of(stalled));
+            }
+            return false;
+        }
+        claimsOn(pool).remove(stalled);
+        claimsOn(Pool.SLOW_CLIENTS).merge(stalled, bytes, Long::sum);
+        return true;
+    }
+
+    private long free(Pool pool) {
+        return sizeOf(pool) - claimsOn(pool).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private Map<Admission.Ticket, Long> claimsOn(Pool pool) {
+        return claims.computeIfAbsent(pool, _ -> new HashMap<>());
     }
 }

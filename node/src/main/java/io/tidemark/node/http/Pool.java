@@ -2,9 +2,23 @@ package io.tidemark.node.http;
 
 /** The shares of the heap that requests draw on. They are apart so that no kind of work starves another. */
 public enum Pool {
-    BODIES,
+    BODIES(1),
+    /** Uploads, for what they decode to. */
+    PARTS(4),
     /** Lookups that may read much of an index, until they end or prove large. */
-    SEARCHES,
+    SEARCHES(2),
     /** Scans, and lookups with large answers. */
-    LARGE_READS
+    LARGE_READS(2),
+    /** Takes over what a request holds of another pool, when that is wanted and the request is waiting for its client. */
+    SLOW_CLIENTS(2);
+
+    private final int sixteenths;
+
+    Pool(int sixteenths) {
+        this.sixteenths = sixteenths;
+    }
+
+    long bytesOf(long heapBytes) {
+        return heapBytes / 16 * sixteenths;
+    }
 }

@@ -29,7 +29,7 @@ final class RequestBody extends InputStream {
     public int read(byte[] target, int offset, int length) {
         if (failure == null) {
             try {
-                int count = source.read(target, offset, length);
+                int count = ticket.pace.transfer(() -> source.read(target, offset, length));
                 bytesRead += Math.max(count, 0);
                 ticket.allowBody(bytesRead);
                 return count;

@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet.footer;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.HeapRoom;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import org.jspecify.annotations.Nullable;
@@ -21,4 +23,7 @@ public record StoredFile(
     public DamagedObjectException damaged(Leaf leaf, String problem, @Nullable Throwable cause) {
         return new DamagedObjectException(location, "in column '" + leaf.name() + "', " + problem, cause);
     }
+
+/** The allowance of one reader of this file's pages. */
+public Allowance heapRoom() { return new HeapRoom("the decoded pages of " + location); }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet.page;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.HighWater;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -65,7 +67,9 @@ public final class PageStream {
                 && !(rowsBefore == chunk.rows() && chunk.leaf().maxRepetition() == 0)) {
             pageStart = window.position();
             PageHeader header = readHeader();
-            if (decode(header, readBody(header))) {
+            ByteBuffer body = readBody(header);
+HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
+if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body))) {
                 rowsBefore += page.rowsStarted();
                 if (rowsBefore > chunk.rows()) {
                     throw damaged("it has more rows than its footer says", null);
@@ -116,7 +120,8 @@ public final class PageStream {
         if (!plausible) {
             throw damagedPage("has an impossible size", null);
         }
-        ByteBuffer body = window.view(length);
+        page.storedMemory.reach(length);
+ByteBuffer body = window.view(length);
         window.advance(length);
         if (header.isSetCrc() && header.getCrc() != PageSeal.bodyChecksum(body.array(), body.position(), length)) {
             throw damagedPage("does not match its checksum", null);
@@ -135,7 +140,9 @@ public final class PageStream {
                 case INDEX_PAGE -> {}
             }
             return false;
-        } catch (IOException | RuntimeException e) {
+        } catch (TidemarkException noRoom) {
+throw noRoom;
+} catch (IOException | RuntimeException e) {
             throw damagedPage("cannot be decoded: " + e.getMessage(), e);
         }
     }

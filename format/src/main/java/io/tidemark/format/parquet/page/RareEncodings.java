@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.page;
 
+import io.tidemark.core.HighWater;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Physical;
 import java.io.ByteArrayOutputStream;
@@ -21,14 +22,15 @@ final class RareEncodings {
 
     private RareEncodings() {}
 
-    static ByteBuffer toPlain(Leaf leaf, Encoding encoding, ByteBuffer data, int count) throws IOException {
-        Physical physical = leaf.physical();
+    static ByteBuffer toPlain(Leaf leaf, Encoding encoding, ByteBuffer data, int count, HighWater memory) throws IOException {
+Physical physical = leaf.physical();
         boolean bytes = physical == Physical.BYTE_ARRAY || physical == Physical.FIXED_LEN_BYTE_ARRAY;
         if (bytes && (encoding == Encoding.DELTA_BYTE_ARRAY || encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
-            return DeltaEncodings.byteArrays(stream(data), encoding == Encoding.DELTA_BYTE_ARRAY, leaf.width(), count);
+            return DeltaEncodings.byteArrays(stream(data), encoding == Encoding.DELTA_BYTE_ARRAY, leaf.width(), count, memory);
         }
         if (encoding == Encoding.DELTA_BINARY_PACKED && (physical == Physical.INT32 || physical == Physical.INT64)) {
-            return drain(DeltaEncodings.integers(stream(data), count), leaf.width(), count);
+            memory.reach(2L * Long.BYTES * count);
+return drain(DeltaEncodings.integers(stream(data), count), leaf.width(), count);
         }
         if (encoding == Encoding.BYTE_STREAM_SPLIT
                 && leaf.width() > 0

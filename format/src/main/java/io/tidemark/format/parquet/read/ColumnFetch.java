@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Origin;
 import io.tidemark.format.parquet.footer.Chunk;
@@ -28,7 +29,7 @@ final class ColumnFetch {
     private final OpenFile file;
     private final Chunk chunk;
     private final IndexKey key;
-    private final Page page = new Page();
+    private final Page page;
     private final Deque<RangeReads.Range> spans = new ArrayDeque<>();
     private RangeReads.@Nullable Range indexBytes;
     private RangeReads.@Nullable Range dictionaryBytes;
@@ -38,7 +39,8 @@ final class ColumnFetch {
     private int nextRow;
     private int spanEndRow;
 
-    ColumnFetch(OpenFile file, Chunk chunk) {
+    ColumnFetch(OpenFile file, Chunk chunk, Allowance memory) {
+this.page = new Page(memory);
         this.file = file;
         this.chunk = chunk;
         this.key = new IndexKey(file.origin(), chunk.start());

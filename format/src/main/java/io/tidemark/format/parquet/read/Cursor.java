@@ -32,7 +32,8 @@ final class Cursor {
 
     void skip() {
         requireEntry();
-        value += page.hasValue(entry++) ? 1 : 0;
+        page.assemble(entry, 0);
+value += page.hasValue(entry++) ? 1 : 0;
     }
 
     /** Skips an entry, and those after it that repeat more deeply than the level. */
@@ -61,16 +62,22 @@ final class Cursor {
     @Nullable
     Object read(Conversion conversion) {
         requireEntry();
-        if (!page.hasValue(entry++)) {
-            return null;
-        }
-        PlainValues values = page.values();
-        try {
-            int slot = page.slot(value++);
-            return conversion.value(values.bytes(), values.start(slot), values.length(slot));
-        } catch (RuntimeException e) {
-            throw unfit(pages, e);
-        }
+        if (!page.hasValue(entry)) {
+ page.assemble(entry++, 0);
+ return null;
+}
+PlainValues values = page.values();
+Object read;
+int length;
+try {
+ int slot = page.slot(value++);
+ length = values.length(slot);
+ read = conversion.value(values.bytes(), values.start(slot), length);
+} catch (RuntimeException e) {
+ throw unfit(pages, e);
+}
+page.assemble(entry++, length);
+return read;
     }
 
     /** Called where the rows end, so that columns which disagree do not go unnoticed. */

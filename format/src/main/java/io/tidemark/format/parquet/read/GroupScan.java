@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.Buffers;
+import io.tidemark.core.HighWater;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.parquet.footer.Leaf;
@@ -24,14 +26,16 @@ final class GroupScan {
     private final OpenFile file;
     private final List<Leaf> leaves;
     private final List<Page> pages;
+private final HighWater bufferMemory;
     private final Deque<Loaded> loaded = new ArrayDeque<>();
     private List<byte[]> buffers = List.of();
     private int nextGroup;
 
-    GroupScan(OpenFile file, Projection projection) {
+    GroupScan(OpenFile file, Projection projection, Allowance memory) {
+this.bufferMemory = new HighWater(memory);
         this.file = file;
         this.leaves = projection.sources().stream().map(Projection.Source::leaf).toList();
-        this.pages = leaves.stream().map(leaf -> new Page()).toList();
+        this.pages = leaves.stream().map(leaf -> new Page(memory)).toList();
     }
 
     boolean hasNext() {
@@ -111,7 +115,8 @@ final class GroupScan {
                             .map(chunk -> firstWindow(reads, chunk, share))
                             .toList()));
         }
-        release();
+        bufferMemory.reach(Math.min(bytes, BUFFER_BYTES));
+release();
         buffers = reads.readInBulk(Buffers::take);
         loaded.addAll(batch);
         nextGroup += batch.size();

@@ -19,7 +19,7 @@ public final class KeyScan {
     private final KeyBuffer joined = new KeyBuffer();
 
     public KeyScan(OpenFile file, Projection projection, List<Column> keyColumns) {
-        this.groups = new GroupScan(file, projection);
+        this.groups = new GroupScan(file, projection, file.stored().heapRoom());
         for (int i = 0; i < keyColumns.size(); i++) {
             columns.add(new KeyColumn(keyColumns.get(i).type(), projection.reader(i), i == keyColumns.size() - 1));
         }

@@ -1,6 +1,9 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
+import io.tidemark.core.HighWater;
 import io.tidemark.format.parquet.footer.Group;
+import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,10 +18,12 @@ public final class RowFetch {
 
     private final OpenFile file;
     private final Projection projection;
+private final Allowance memory;
 
     public RowFetch(OpenFile file, Projection projection) {
         this.file = file;
         this.projection = projection;
+this.memory = file.stored().heapRoom();
     }
 
     public List<Object[]> fetch(int[] positions) {
@@ -57,7 +62,7 @@ public final class RowFetch {
         List<ColumnFetch> columns = new ArrayList<>();
         for (Projection.Source source : projection.sources()) {
             columns.add(new ColumnFetch(
-                    file, wanted.group().chunks().get(source.leaf().index())));
+                    file, wanted.group().chunks().get(source.leaf().index()), memory));
         }
         RangeReads indexReads = new RangeReads(file);
         columns.forEach(column -> column.requestIndex(indexReads));
@@ -74,6 +79,8 @@ public final class RowFetch {
     private List<Object[]> assemble(List<ColumnFetch> columns, int[] positions) {
         List<Object[]> rows = new ArrayList<>(positions.length);
         Cursor[] cursors = new Cursor[columns.size()];
+HighWater rowMemory = new HighWater(memory);
+long rowBytes = 0;
         for (int i = 0; i < positions.length; i++) {
             if (i > 0 && positions[i] == positions[i - 1]) {
                 rows.add(rows.get(i - 1).clone());
@@ -83,6 +90,8 @@ public final class RowFetch {
                 cursors[column] = columns.get(column).seek(positions[i]);
             }
             rows.add(projection.readRow(cursors));
+rowBytes += RowSize.of(rows.get(i));
+rowMemory.reach(rowBytes);
         }
         return rows;
     }

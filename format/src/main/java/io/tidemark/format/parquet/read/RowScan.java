@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 
@@ -10,9 +11,9 @@ public final class RowScan implements Iterator<Object[]> {
     private Cursor[] cursors = {};
     private int rowsLeftInGroup;
 
-    public RowScan(OpenFile file, Projection projection) {
+    public RowScan(OpenFile file, Projection projection, Allowance memory) {
         this.projection = projection;
-        this.groups = new GroupScan(file, projection);
+        this.groups = new GroupScan(file, projection, memory);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.tidemark.format.part;
+package io.tidemark.format.schema;
 
 import java.util.Collection;
 import java.util.Map;
@@ -18,7 +18,7 @@ public final class RowSize {
         return bytes;
     }
 
-    private static long ofValue(@Nullable Object value) {
+    public static long ofValue(@Nullable Object value) {
         if (value instanceof String text) {
             return VALUE_BYTES + text.length();
         }

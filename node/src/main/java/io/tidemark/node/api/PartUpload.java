@@ -1,0 +1,61 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.Allowance;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartSeries;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.MeteredText;
+import io.tidemark.format.text.RowInput;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Pool;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Turns an upload into parts, within the memory that the server has for uploads. */
+final class PartUpload implements Allowance {
+    /** So that a few large uploads can go on side by side. */
+    private static final int PARTS_PER_POOL = 5;
+
+    private static final long MOST_PART_BYTES = 256 << 20;
+    private static final long STEP_BYTES = 1 << 20;
+
+    private final Exchange exchange;
+    private final long poolBytes;
+    private long takenBytes;
+
+    PartUpload(Exchange exchange) {
+        this.exchange = exchange;
+        this.poolBytes = exchange.sizeOf(Pool.PARTS);
+    }
+
+    /** Returns the token. */
+    String write(NodeContext node, Spool spool, TableSpec table, PartKind kind) {
+        List<Column> columns = kind.columns(table.schema());
+        String contentType = exchange.header("Content-Type").orElse("");
+        MediaType format = MediaType.ofContentType(contentType);
+        RowInput input = new RowInput(node.scheduler());
+        Function<Iterator<Object[]>, String> write = rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
+                .write(new PartWriter(node.store(), node.scheduler()));
+        if (format == MediaType.PARQUET) {
+            return spool.hold(exchange.body(), (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
+        }
+        return write.apply(new MeteredText(exchange.body(), this).rows(text -> input.read(format, text, columns, CsvOptions.ofHeader(contentType))));
+    }
+
+    @Override
+    public void take(long bytes) {
+        takenBytes += bytes;
+        if (takenBytes > poolBytes) {
+            throw ErrorCode.TOO_LARGE.error("Cannot decode the upload in " + (poolBytes >> 20) + " MiB, a quarter of this server's heap. Write it with smaller pages or rows, or give the servers more memory.");
+        }
+        // Rounding down leaves the first step free, so small parts never wait.
+        exchange.reserveMemory(Pool.PARTS, takenBytes / STEP_BYTES * STEP_BYTES);
+    }
+}
