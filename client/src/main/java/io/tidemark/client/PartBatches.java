@@ -2,8 +2,8 @@ package io.tidemark.client;
 
 import io.tidemark.core.Lookahead;
 import io.tidemark.format.part.RowCheck;
-import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

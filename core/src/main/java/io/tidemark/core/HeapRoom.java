@@ -25,13 +25,15 @@ public final class HeapRoom implements Allowance {
     public void take(long bytes) {
         long total = taken.addAndGet(bytes);
         if (total > HEAP_BYTES / 3) {
-            throw ErrorCode.TOO_LARGE.error("Cannot hold " + user + ": it takes over a third of this process's heap of " + (HEAP_BYTES >> 20) + " MiB. Give the nodes more memory.");
+            throw ErrorCode.TOO_LARGE.error("Cannot hold " + user + ": it takes over a third of this process's heap of "
+                    + (HEAP_BYTES >> 20) + " MiB. Give the nodes more memory.");
         }
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.
             System.gc();
             if (!fits(bytes)) {
-                throw ErrorCode.UNAVAILABLE.error("Cannot hold " + user + " now: other work has the memory. Try again.");
+                throw ErrorCode.UNAVAILABLE.error(
+                        "Cannot hold " + user + " now: other work has the memory. Try again.");
             }
         }
     }

@@ -45,8 +45,6 @@ public final class Node implements AutoCloseable {
     /** One table that is slow to load must not keep the server from all the others. */
     private static final Duration LONGEST_TABLE_LOAD = Duration.ofSeconds(30);
 
-    
-
     /** What to stop, the last started first. */
     private final Deque<Runnable> stops = new ArrayDeque<>();
 
@@ -102,9 +100,12 @@ public final class Node implements AutoCloseable {
         NodeMetrics metrics = new NodeMetrics();
         stops.push(metrics::close);
 
-        
         HttpServer http = new HttpServer(
-                options.address(), security, Runtime.getRuntime().maxMemory(), IcebergRoutes::errorReply, metrics.registry());
+                options.address(),
+                security,
+                Runtime.getRuntime().maxMemory(),
+                IcebergRoutes::errorReply,
+                metrics.registry());
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());

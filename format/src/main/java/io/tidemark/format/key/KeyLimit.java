@@ -12,7 +12,9 @@ public final class KeyLimit {
         int[] offsets = keys.offsets();
         for (int i = 0; i < keys.count(); i++) {
             if (offsets[i + 1] - offsets[i] > MAX_BYTES) {
-                throw ErrorCode.TOO_LARGE.error("Cannot write a key of " + (offsets[i + 1] - offsets[i]) + " bytes. Record keys and those of sorted indexes may have " + MAX_BYTES + ". A hash index takes any length.");
+                throw ErrorCode.TOO_LARGE.error("Cannot write a key of " + (offsets[i + 1] - offsets[i])
+                        + " bytes. Record keys and those of sorted indexes may have " + MAX_BYTES
+                        + ". A hash index takes any length.");
             }
         }
         return keys;

@@ -36,11 +36,11 @@ public final class ParquetReader {
     /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */
     public Iterator<Object[]> rows(List<Column> columns) {
         return rows(columns, file.stored().heapRoom());
-}
+    }
 
-public Iterator<Object[]> rows(List<Column> columns, Allowance memory) {
-return new RowScan(file, project(columns), memory);
-}
+    public Iterator<Object[]> rows(List<Column> columns, Allowance memory) {
+        return new RowScan(file, project(columns), memory);
+    }
 
     /** One row for each position, reading only the pages that hold them. */
     public List<Object[]> fetch(List<Column> columns, int[] ascendingPositions) {

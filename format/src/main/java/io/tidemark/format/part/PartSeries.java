@@ -46,22 +46,32 @@ public final class PartSeries {
         this.partBytes = partBytes;
         this.partMemory = new HighWater(memory);
         this.rowMemory = new HighWater(memory);
-        List<Integer> ids = kind.columns(table.schema()).stream().map(Column::id).toList();
-        Stream.concat(Stream.of(table.schema().keyColumns()), table.indexes().stream().filter(index -> kind == PartKind.ROWS).map(IndexSpec::columns))
+        List<Integer> ids =
+                kind.columns(table.schema()).stream().map(Column::id).toList();
+        Stream.concat(
+                        Stream.of(table.schema().keyColumns()),
+                        table.indexes().stream()
+                                .filter(index -> kind == PartKind.ROWS)
+                                .map(IndexSpec::columns))
                 .filter(columns -> !columns.isEmpty())
-                .forEach(columns -> keys.add(columns.stream().mapToInt(column -> ids.indexOf(column.id())).toArray()));
+                .forEach(columns -> keys.add(columns.stream()
+                        .mapToInt(column -> ids.indexOf(column.id()))
+                        .toArray()));
     }
 
     /** The tokens of the single parts, in order. */
     public static List<String> split(List<String> tokens) {
-        return tokens.stream().flatMap(token -> Stream.of(token.split(Pattern.quote(SEPARATOR), -1))).toList();
+        return tokens.stream()
+                .flatMap(token -> Stream.of(token.split(Pattern.quote(SEPARATOR), -1)))
+                .toList();
     }
 
     public String write(PartWriter writer) {
         List<String> tokens = new ArrayList<>();
         do {
             if (tokens.size() == MAX_PARTS) {
-                throw ErrorCode.TOO_LARGE.error("Cannot write an upload whose rows and index entries take over " + ((MAX_PARTS * partBytes) >> 20) + " MiB. Split its rows over several parts.");
+                throw ErrorCode.TOO_LARGE.error("Cannot write an upload whose rows and index entries take over "
+                        + ((MAX_PARTS * partBytes) >> 20) + " MiB. Split its rows over several parts.");
             }
             tokens.add(writer.write(table, kind, nextPart(), rowCount));
         } while (rows.hasNext());

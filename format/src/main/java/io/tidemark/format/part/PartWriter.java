@@ -39,12 +39,12 @@ public final class PartWriter {
     /** Returns the part's token. Each row holds the values of {@link PartKind#columns}. */
     public String write(TableSpec table, PartKind kind, Iterator<Object[]> rows) {
         return write(table, kind, rows, 0);
-}
+    }
 
-/** @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows */
-String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
-return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, earlierRows);
-}
+    /** @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows */
+    String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
+        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, earlierRows);
+    }
 
     /**
      * Begins to encode rows while the current spec is still on its way.
@@ -52,11 +52,16 @@ return write(table.schema(), CompletableFuture.completedFuture(table), kind, row
      * @param schema that of the rows: the table's, or an earlier one
      */
     public String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows) {
-return write(schema, table, kind, rows, 0);
-}
+        return write(schema, table, kind, rows, 0);
+    }
 
-private String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
-long startNanos = scheduler.nanoTime();
+    private String write(
+            Schema schema,
+            CompletableFuture<TableSpec> table,
+            PartKind kind,
+            Iterator<Object[]> rows,
+            int earlierRows) {
+        long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
         String unique = scheduler.uniqueName();
         Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);

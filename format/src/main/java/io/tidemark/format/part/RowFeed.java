@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** Hands rows from one thread to another, in batches and in bounded memory. Closing it stops the other side, wherever that is. */
 final class RowFeed implements AutoCloseable {
     private static final int BATCH_ROWS = 512;
-private static final int BATCH_BYTES = 256 << 10;
+    private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCHES_BETWEEN_CHECKS = 16;
 
     private record Batch(
@@ -26,7 +26,7 @@ private static final int BATCH_BYTES = 256 << 10;
     private CompletableFuture<Boolean> checked = CompletableFuture.completedFuture(true);
     private List<Object[]> rows = new ArrayList<>();
     private int batches;
-private long bytes;
+    private long bytes;
 
     RowFeed(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -40,10 +40,10 @@ private long bytes;
     void add(Object[] row, CompletableFuture<?> reader) {
         rows.add(row);
         bytes += RowSize.of(row);
-if (rows.size() == BATCH_ROWS || bytes >= BATCH_BYTES) {
+        if (rows.size() == BATCH_ROWS || bytes >= BATCH_BYTES) {
             Batch batch = pass(false);
             if (batches >= BATCHES_BETWEEN_CHECKS) {
-batches = 0;
+                batches = 0;
                 scheduler.await(CompletableFuture.anyOf(reader, checked));
                 checked = batch.used();
             }
@@ -75,9 +75,9 @@ batches = 0;
         unwritten.complete(batch);
         unwritten = batch.next();
         rows = new ArrayList<>(BATCH_ROWS);
-// A large row counts as several batches.
-batches += (int) Math.max(1, bytes / BATCH_BYTES);
-bytes = 0;
+        // A large row counts as several batches.
+        batches += (int) Math.max(1, bytes / BATCH_BYTES);
+        bytes = 0;
         return batch;
     }
 }

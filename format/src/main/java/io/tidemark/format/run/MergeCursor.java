@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.Objects;
@@ -13,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Walks one shard's part of a range merge, in merged ordinals. It holds one decoded block and two chunks of bytes. */
 final class MergeCursor {
     /** The directory's, the decoded block's and the sorter's. */
-private static final int COPIES_OF_A_FLOOR = 4;
+    private static final int COPIES_OF_A_FLOOR = 4;
 
-private final ObjectStore store;
+    private final ObjectStore store;
     private final Scheduler scheduler;
     private final ShardReader shard;
     private final Renumbering renumbering;
@@ -60,11 +59,14 @@ private final ObjectStore store;
     }
 
     /** About what it takes beyond its regions. Long keys that begin alike make floors as long as themselves. */
-long memoryForKeys() {
- return COPIES_OF_A_FLOOR * IntStream.range(nextBlock, endBlock).mapToLong(i -> shard.directory().floor(i).key().length).sum();
-}
+    long memoryForKeys() {
+        return COPIES_OF_A_FLOOR
+                * IntStream.range(nextBlock, endBlock)
+                        .mapToLong(i -> shard.directory().floor(i).key().length)
+                        .sum();
+    }
 
-/** Reads the first chunk. */
+    /** Reads the first chunk. */
     MergeCursor start(MergeBuffer buffer) {
         regions = buffer.regionsFor(wantedBytes());
         if (nextBlock < endBlock) {

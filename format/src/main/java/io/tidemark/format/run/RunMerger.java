@@ -94,15 +94,19 @@ public final class RunMerger {
                 .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
                 .toList();
         List<Block> blocks = workspace.blocks(sources.size());
-Allowance memory = new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
+        Allowance memory =
+                new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
         return readEach(sources.size(), number -> {
             Source source = sources.get(number);
             ShardReader shard = range.isOnlyRange()
                     ? ShardReader.openOnce(store, cache, limits, layout, source.address())
                     : ShardReader.open(store, cache, limits, layout, source.address());
-            MergeCursor cursor = new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
-if (layout == Layout.SORTED) { memory.take(cursor.memoryForKeys()); }
-return cursor;
+            MergeCursor cursor =
+                    new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
+            if (layout == Layout.SORTED) {
+                memory.take(cursor.memoryForKeys());
+            }
+            return cursor;
         });
     }
 

@@ -26,7 +26,7 @@ public final class KeySetBuilder {
     private long blockBytes;
 
     public void add(KeyBatch keys) {
-KeyLimit.check(keys);
+        KeyLimit.check(keys);
         for (int i = 0; i < keys.count(); i++) {
             add(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
         }

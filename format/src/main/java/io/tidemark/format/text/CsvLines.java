@@ -25,7 +25,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final String SEPARATORS = ",;\t|";
     private static final int HEADER_CHARACTERS = 16_384;
     private static final int MOST_FIELDS = 1 << 16;
-private static final int BYTE_ORDER_MARK = 0xFEFF;
+    private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** A cell is null if it is empty and has no quotes. */
     record Line(long number, List<@Nullable String> cells, boolean allQuoted) {
@@ -146,9 +146,10 @@ private static final int BYTE_ORDER_MARK = 0xFEFF;
         @Override
         protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
             if (index == MOST_FIELDS) {
- throw ErrorCode.TOO_LARGE.error("Cannot read line " + lastLine + ": it has over " + MOST_FIELDS + " fields");
-}
-int skipped = spaceAfterSeparator && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
+                throw ErrorCode.TOO_LARGE.error(
+                        "Cannot read line " + lastLine + ": it has over " + MOST_FIELDS + " fields");
+            }
+            int skipped = spaceAfterSeparator && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
             cells.add(length == skipped && !quoted ? null : new String(text, offset + skipped, length - skipped));
             quotedCells += quoted ? 1 : 0;
         }

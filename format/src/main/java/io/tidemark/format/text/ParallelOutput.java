@@ -20,8 +20,8 @@ final class ParallelOutput implements RowOutput {
     private static final int FIRST_BATCH_ROWS = 16;
     private static final int MOST_BATCH_ROWS = 2048;
     private static final int BATCH_BYTES = 256 << 10;
-/** For rows that are suddenly far larger than those before. */
-private static final int MOST_ROW_BYTES = 2 << 20;
+    /** For rows that are suddenly far larger than those before. */
+    private static final int MOST_ROW_BYTES = 2 << 20;
 
     private record Encoded(int rows, ByteArrayOutputStream text) {}
 
@@ -32,7 +32,7 @@ private static final int MOST_ROW_BYTES = 2 << 20;
     private List<Object[]> batch = new ArrayList<>();
     private int batchRows = FIRST_BATCH_ROWS;
     private long batchBytes;
-private int writtenDirectly;
+    private int writtenDirectly;
 
     /** {@code text} writes to {@code stream}. */
     ParallelOutput(TextOutput text, OutputStream stream, Scheduler scheduler) {
@@ -50,7 +50,7 @@ private int writtenDirectly;
         }
         batch.add(row);
         batchBytes += RowSize.of(row);
-if (batch.size() >= batchRows || batchBytes >= MOST_ROW_BYTES) {
+        if (batch.size() >= batchRows || batchBytes >= MOST_ROW_BYTES) {
             submit();
             sendUntil(BATCHES_AHEAD);
         }
@@ -74,7 +74,7 @@ if (batch.size() >= batchRows || batchBytes >= MOST_ROW_BYTES) {
     private void submit() {
         List<Object[]> rows = batch;
         batch = new ArrayList<>(batchRows);
-batchBytes = 0;
+        batchBytes = 0;
         pending.add(scheduler.fork(() -> {
             Encoded encoded = new Encoded(rows.size(), new ByteArrayOutputStream(BATCH_BYTES));
             text.writeLater(rows, encoded.text());

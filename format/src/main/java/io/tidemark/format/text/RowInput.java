@@ -46,11 +46,11 @@ public final class RowInput {
     }
 
     /** Reads a stored Parquet file a page at a time. */
-public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
- return readParquet(store, location, columns, new HeapRoom("the decoded pages of the Parquet file"));
-}
+    public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
+        return readParquet(store, location, columns, new HeapRoom("the decoded pages of the Parquet file"));
+    }
 
-public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
+    public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
         Iterator<Object[]> rows = blamingInput(() -> files.open(files.inspect(location, new Schema(columns, List.of())))
                 .rows(columns, memory));

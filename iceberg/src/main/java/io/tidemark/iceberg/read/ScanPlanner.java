@@ -20,6 +20,8 @@ import org.apache.iceberg.util.JsonUtil;
 public final class ScanPlanner {
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
 
+    private static final int FILTER_BYTES_PER_LIST = 2 << 20;
+
     private final NodeContext context;
     private final Dialect dialect;
 
@@ -52,13 +54,7 @@ public final class ScanPlanner {
                             .toList());
             dialect.checkReadable(
                     table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
-            List<List<Long>> pages = files.stream()
-                    .gather(Gatherers.windowFixed(SnapshotFiles.BATCH_FILES))
-                    .toList();
-            pages.stream().findFirst().ifPresent(first -> reply.setAll(page(table, snapshot, first, filter)));
-            pages.stream()
-                    .skip(1)
-                    .forEach(page -> reply.withArray("plan-tasks").add(token(table, snapshot, page, filter)));
+            reply.setAll(pageAndRest(table, snapshot, files, filter));
         });
         return reply;
     }
@@ -71,7 +67,21 @@ public final class ScanPlanner {
                 || !token.path("table").asText().equals(table.state().id())) {
             throw ErrorCode.EXPIRED.error("Cannot finish the plan: its snapshot has expired. Scan again.");
         }
-        return page(table, snapshot, files, token.path("filter"));
+        return pageAndRest(table, snapshot, files, token.path("filter"));
+    }
+
+    /** Each task and each token repeats the filter. So with a long one a reply has few, and a token leads to further tokens. */
+    private ObjectNode pageAndRest(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {
+        int copies = Math.max(
+                2, FILTER_BYTES_PER_LIST / Math.max(1, filter.toString().length()));
+        int pageFiles = Math.min(SnapshotFiles.BATCH_FILES, copies);
+        int first = Math.min(pageFiles, files.size());
+        ObjectNode reply = page(table, snapshot, files.subList(0, first), filter);
+        files.stream()
+                .skip(first)
+                .gather(Gatherers.windowFixed(Math.max(pageFiles, Math.ceilDiv(files.size() - first, copies))))
+                .forEach(rest -> reply.withArray("plan-tasks").add(token(table, snapshot, rest, filter)));
+        return reply;
     }
 
     private static String token(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {

@@ -41,19 +41,25 @@ final class PartUpload implements Allowance {
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
         RowInput input = new RowInput(node.scheduler());
-        Function<Iterator<Object[]>, String> write = rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
-                .write(new PartWriter(node.store(), node.scheduler()));
+        Function<Iterator<Object[]>, String> write =
+                rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
+                        .write(new PartWriter(node.store(), node.scheduler()));
         if (format == MediaType.PARQUET) {
-            return spool.hold(exchange.body(), (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
+            return spool.hold(
+                    exchange.body(),
+                    (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
         }
-        return write.apply(new MeteredText(exchange.body(), this).rows(text -> input.read(format, text, columns, CsvOptions.ofHeader(contentType))));
+        return write.apply(new MeteredText(exchange.body(), this)
+                .rows(text -> input.read(format, text, columns, CsvOptions.ofHeader(contentType))));
     }
 
     @Override
     public void take(long bytes) {
         takenBytes += bytes;
         if (takenBytes > poolBytes) {
-            throw ErrorCode.TOO_LARGE.error("Cannot decode the upload in " + (poolBytes >> 20) + " MiB, a quarter of this server's heap. Write it with smaller pages or rows, or give the servers more memory.");
+            throw ErrorCode.TOO_LARGE.error(
+                    "Cannot decode the upload in " + (poolBytes >> 20)
+                            + " MiB, a quarter of this server's heap. Write it with smaller pages or rows, or give the servers more memory.");
         }
         // Rounding down leaves the first step free, so small parts never wait.
         exchange.reserveMemory(Pool.PARTS, takenBytes / STEP_BYTES * STEP_BYTES);

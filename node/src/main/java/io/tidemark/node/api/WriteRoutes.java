@@ -10,12 +10,7 @@ import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
-import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
-import io.tidemark.format.schema.Column;
-import io.tidemark.format.text.CsvOptions;
-import io.tidemark.format.text.MediaType;
-import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
@@ -55,7 +50,7 @@ record WriteRoutes(
     private String upload(Exchange exchange) {
         TableSpec table = server.table(Paths.table(exchange)).spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
-        
+
         if (server.sequences(Paths.table(exchange))) {
             server.board().partBegins();
         }

@@ -2,7 +2,6 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.node.http.Lane;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -40,7 +39,9 @@ final class Admission {
     Ticket admit(Lane lane, Runnable cut) {
         Places places = Objects.requireNonNull(lanes.get(lane));
         try {
-            if (!places.free().tryAcquire() && !(cutSlowest(places.holders()) && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS))) {
+            if (!places.free().tryAcquire()
+                    && !(cutSlowest(places.holders())
+                            && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS))) {
                 throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
             }
         } catch (InterruptedException e) {
@@ -68,7 +69,8 @@ final class Admission {
     }
 
     private static TidemarkException overloaded(String reason) {
-        return ErrorCode.UNAVAILABLE.error("This server is overloaded: " + reason + ". Try again, or use another server.");
+        return ErrorCode.UNAVAILABLE.error(
+                "This server is overloaded: " + reason + ". Try again, or use another server.");
     }
 
     private static TidemarkException stopping(InterruptedException cause) {
@@ -96,7 +98,8 @@ final class Admission {
         /** Makes room for a body of at least this size. */
         void allowBody(long bytes) {
             if (bytes > lane.maxBodyBytes()) {
-                throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes() + " bytes. Split it into several requests.");
+                throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes()
+                        + " bytes. Split it into several requests.");
             }
             reserve(Pool.BODIES, lane.memoryFor(bytes), PATIENCE);
         }

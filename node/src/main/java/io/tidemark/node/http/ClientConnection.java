@@ -32,17 +32,34 @@ final class ClientConnection {
     }
 
     /** Fails the read or write that the request is waiting for. */
-static void cut(Request request) {
- request.getConnectionMetaData().getConnection().getEndPoint().close(new EofException("Its client stalled while others waited"));
-}
+    static void cut(Request request) {
+        request.getConnectionMetaData()
+                .getConnection()
+                .getEndPoint()
+                .close(new EofException("Its client stalled while others waited"));
+    }
 
-/** The look took the start of a pipelined request, which HTTP has the client send again after such a reply. */
+    /** The look took the start of a pipelined request, which HTTP has the client send again after such a reply. */
     private static void closeAfterReply(Request request) {
         request.addHttpStreamWrapper(stream -> new HttpStream.Wrapper(stream) {
+            private volatile boolean announced;
+
             @Override
             public void prepareResponse(HttpFields.Mutable headers) {
                 headers.put(HttpFields.CONNECTION_CLOSE);
                 super.prepareResponse(headers);
+                announced = true;
+            }
+
+            @Override
+            public void succeeded() {
+                if (!announced) {
+                    request.getConnectionMetaData()
+                            .getConnection()
+                            .getEndPoint()
+                            .shutdownOutput();
+                }
+                super.succeeded();
             }
         });
     }

@@ -109,7 +109,7 @@ final class Dispatcher extends Handler.Abstract {
             try {
                 Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply);
                 checkQuery(route, exchange);
-                route.action().handle(exchange);
+                ClientWatch.during(exchange, route.action());
             } catch (RuntimeException e) {
 
                 throw body.failure().isPresent() ? body.failure().get() : e;

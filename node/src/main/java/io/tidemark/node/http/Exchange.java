@@ -145,10 +145,10 @@ public final class Exchange {
     }
 
     public long sizeOf(Pool pool) {
- return ticket.sizeOf(pool);
-}
+        return ticket.sizeOf(pool);
+    }
 
-public void releaseMemory(Pool pool) {
+    public void releaseMemory(Pool pool) {
         ticket.release(pool);
     }
 

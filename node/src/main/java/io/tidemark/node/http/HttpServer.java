@@ -2,7 +2,6 @@ package io.tidemark.node.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.node.http.Lane;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,11 +34,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Starts to listen. Each {@link Pool} gets its share of {@code heapBytes}. */
     public HttpServer(
-            InetSocketAddress address,
-            Security security,
-            long heapBytes,
-            ErrorStyle errors,
-            MeterRegistry metrics) {
+            InetSocketAddress address, Security security, long heapBytes, ErrorStyle errors, MeterRegistry metrics) {
         if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()
                     + " with no token. Set TIDEMARK_TOKEN or --token-file, the same on every node.");

@@ -10,7 +10,7 @@ public enum Lane {
     /** Large enough to import 400,000 files at once. */
     COMMIT(512, 64L << 20, 4),
     /** The body streams, and what it decodes to is claimed as it comes. */
-UPLOAD(256, 4L << 30, 0),
+    UPLOAD(256, 4L << 30, 0),
     LOOKUP(512, 16L << 20, 16),
     /** Iceberg clients. */
     CATALOG(256, 16L << 20, 32),

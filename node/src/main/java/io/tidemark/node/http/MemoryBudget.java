@@ -23,7 +23,8 @@ final class MemoryBudget {
     }
 
     /** Returns false if there is no room in time. */
-    synchronized boolean take(Admission.Ticket ticket, Pool pool, long bytes, Duration patience) throws InterruptedException {
+    synchronized boolean take(Admission.Ticket ticket, Pool pool, long bytes, Duration patience)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
         while (free(pool) < bytes) {
             if (!moveOneStalled(pool)) {
@@ -45,13 +46,15 @@ final class MemoryBudget {
 
     /** If the slow clients' pool is full too, a request is cut off, and its memory comes back when it has ended. */
     private boolean moveOneStalled(Pool pool) {
-        Admission.Ticket stalled = Admission.slowest(claimsOn(pool).keySet(), MOVE_AFTER).orElse(null);
+        Admission.Ticket stalled =
+                Admission.slowest(claimsOn(pool).keySet(), MOVE_AFTER).orElse(null);
         if (stalled == null) {
             return false;
         }
         long bytes = claimsOn(pool).getOrDefault(stalled, 0L);
         if (free(Pool.SLOW_CLIENTS) < bytes) {
-            if (bytes > sizeOf(Pool.SLOW_CLIENTS) || !Admission.cutSlowest(claimsOn(Pool.SLOW_CLIENTS).keySet())) {
+            if (bytes > sizeOf(Pool.SLOW_CLIENTS)
+                    || !Admission.cutSlowest(claimsOn(Pool.SLOW_CLIENTS).keySet())) {
                 Admission.cutSlowest(List.of(stalled));
             }
             return false;
@@ -62,7 +65,8 @@ final class MemoryBudget {
     }
 
     private long free(Pool pool) {
-        return sizeOf(pool) - claimsOn(pool).values().stream().mapToLong(Long::longValue).sum();
+        return sizeOf(pool)
+                - claimsOn(pool).values().stream().mapToLong(Long::longValue).sum();
     }
 
     private Map<Admission.Ticket, Long> claimsOn(Pool pool) {

@@ -19,13 +19,13 @@ final class ReplyBody extends OutputStream {
     private static final int CHUNK_BYTES = 256 << 10;
 
     private final Response response;
-private final ClientPace pace;
+    private final ClientPace pace;
     private byte[] held = new byte[1024];
     private int heldBytes;
     private long totalBytes;
 
     ReplyBody(Response response, ClientPace pace) {
-this.pace = pace;
+        this.pace = pace;
         this.response = response;
     }
 
@@ -74,9 +74,9 @@ this.pace = pace;
 
     private void send(boolean last) throws IOException {
         pace.transfer(() -> {
-Content.Sink.write(response, last, ByteBuffer.wrap(held, 0, heldBytes));
-return heldBytes;
-});
+            Content.Sink.write(response, last, ByteBuffer.wrap(held, 0, heldBytes));
+            return heldBytes;
+        });
         heldBytes = 0;
     }
 }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Audience;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,11 +23,16 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +43,9 @@ class HttpServerTest {
     private static final int MIB = 1 << 20;
     private static final int MEMORY_BUDGET = 16 * MIB;
 
+    /** More than the sockets hold. */
+    private static final int STREAM_MIB = 48;
+
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Semaphore entered = new Semaphore(0);
@@ -44,7 +53,7 @@ class HttpServerTest {
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
-            MEMORY_BUDGET,
+            8 * MEMORY_BUDGET,
             ErrorStyle.API,
             new SimpleMeterRegistry());
     private final String url = "http://127.0.0.1:" + server.port();
@@ -80,7 +89,34 @@ class HttpServerTest {
                     exchange.reserveMemory(Pool.LARGE_READS, 10L * MEMORY_BUDGET);
                     return hold();
                 }),
-                Route.json("POST", "/upload", Lane.UPLOAD, _ -> hold()),
+                Route.json("POST", "/upload", Lane.COMMIT, _ -> hold()),
+                Route.of("GET", "/stream", Lane.SCAN, exchange -> {
+                    exchange.reserveMemory(Pool.LARGE_READS, MEMORY_BUDGET / 4);
+                    entered.release();
+                    OutputStream reply = exchange.stream("text/csv");
+                    for (int i = 0; i < STREAM_MIB; i++) {
+                        reply.write(new byte[MIB]);
+                    }
+                }),
+                Route.json("POST", "/drain", Lane.UPKEEP, exchange -> {
+                    entered.release();
+                    return exchange.bodyBytes().length;
+                }),
+                Route.json("POST", "/sink", Lane.COMMIT, exchange -> {
+                    entered.release();
+                    return exchange.bodyBytes().length;
+                }),
+                Route.of("GET", "/silent", Lane.SCAN, _ -> {
+                    entered.release();
+                    try {
+                        while (!release.isDone()) {
+                            Audience.current().check();
+                            LockSupport.parkNanos(1_000_000);
+                        }
+                    } finally {
+                        entered.release();
+                    }
+                }),
                 HttpTransport.route(message -> message.length == 0 && hold() ? message : new byte[] {message[1]})));
     }
 
@@ -251,6 +287,84 @@ class HttpServerTest {
                         "http://127.0.0.1:" + frozen.getLocalPort(), new byte[32 * MIB], Duration.ofMillis(200)));
             }
         }
+    }
+
+    @Test
+    void stalledReadersMakeWayAndCanStillFinish() throws Exception {
+        List<Socket> stalled = stall(4, "GET /stream HTTP/1.1", "Connection: close");
+        release.complete(true);
+
+        await().until(() -> post("/large", "").statusCode() == 200);
+
+        for (Socket reader : stalled) {
+            try (reader) {
+                assertThat(reader.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                        .isGreaterThan(STREAM_MIB * MIB);
+            }
+        }
+    }
+
+    @Test
+    void whenTooManyReadersStallTheSlowestAreCutOff() throws Exception {
+        List<Socket> stalled = stall(4, "GET /stream HTTP/1.1", "Connection: close");
+        release.complete(true);
+        await().until(() -> post("/large", "").statusCode() == 200);
+        List<Socket> more = stall(4, "GET /stream HTTP/1.1", "Connection: close");
+
+        await().until(() -> post("/large", "").statusCode() == 200);
+
+        for (Socket reader : stalled) {
+            try (reader) {
+                assertThat(reader.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                        .isLessThan(STREAM_MIB * MIB);
+            }
+        }
+        for (Socket reader : more) {
+            reader.close();
+        }
+    }
+
+    @Test
+    void stalledSendersKeepNeitherMemoryNorPlacesFromOthers() throws Exception {
+        List<Socket> stalled =
+                new ArrayList<>(stall(4, "POST /sink HTTP/1.1", "Content-Length: " + MEMORY_BUDGET / 32));
+        stalled.addAll(stall(Lane.UPKEEP.maxConcurrent(), "POST /drain HTTP/1.1", "Content-Length: 1"));
+
+        await().until(() -> post("/sink", " ".repeat(MIB)).statusCode() == 200);
+        await().until(() -> post("/drain", "").statusCode() == 200);
+
+        for (Socket sender : stalled) {
+            sender.close();
+        }
+    }
+
+    @Test
+    void aReadWithNothingToSendEndsWhenItsCallerLeaves() throws Exception {
+        Socket caller = stall(1, "GET /silent HTTP/1.1", "Accept: */*").getFirst();
+        assertThat(entered.tryAcquire(700, TimeUnit.MILLISECONDS)).isFalse();
+
+        caller.close();
+
+        assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    /** Requests whose routes have begun, and whose clients then neither send nor read. */
+    private List<Socket> stall(int count, String request, String header) throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        entered.drainPermits();
+        while (sockets.size() < count) {
+            sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+            sockets.getLast()
+                    .getOutputStream()
+                    .write((request + "\r\nHost: localhost\r\n" + header + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        }
+        return sockets;
+    }
+
+    private static ConditionFactory await() {
+        return Awaitility.await().atMost(Duration.ofMinutes(1));
     }
 
     private static void assertUnavailable(Runnable call) {

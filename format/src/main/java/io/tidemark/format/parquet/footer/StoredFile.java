@@ -24,6 +24,8 @@ public record StoredFile(
         return new DamagedObjectException(location, "in column '" + leaf.name() + "', " + problem, cause);
     }
 
-/** The allowance of one reader of this file's pages. */
-public Allowance heapRoom() { return new HeapRoom("the decoded pages of " + location); }
+    /** The allowance of one reader of this file's pages. */
+    public Allowance heapRoom() {
+        return new HeapRoom("the decoded pages of " + location);
+    }
 }

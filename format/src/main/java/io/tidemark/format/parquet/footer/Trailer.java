@@ -24,7 +24,7 @@ public record Trailer(String location, long start, byte[] bytes) {
     private static final int END_BYTES = Integer.BYTES + MAGIC_BYTES;
     private static final int FIRST_READ_BYTES = 32 << 10;
     private static final int MAX_METADATA_BYTES = 256 << 20;
-private static final int DECODED_BYTES_PER_BYTE = 8;
+    private static final int DECODED_BYTES_PER_BYTE = 8;
 
     public static byte[] magic() {
         return "PAR1".getBytes(StandardCharsets.US_ASCII);
@@ -61,7 +61,7 @@ private static final int DECODED_BYTES_PER_BYTE = 8;
         }
         int length = metadataBytes + END_BYTES;
         new HeapRoom("the footer of " + file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
-byte[] bytes = length <= tail.length
+        byte[] bytes = length <= tail.length
                 ? Arrays.copyOfRange(tail, tail.length - length, tail.length)
                 : file.read(size - length, size);
         return new Trailer(file.location(), size - length, bytes);

@@ -32,13 +32,15 @@ final class DeltaEncodings {
     }
 
     /** DELTA_BYTE_ARRAY, where a value shares a prefix with the one before, or else DELTA_LENGTH_BYTE_ARRAY. */
-    static ByteBuffer byteArrays(ByteBufferInputStream in, boolean sharesPrefixes, int width, int count, HighWater memory) throws IOException {
-long lengthBytes = 3L * Long.BYTES * count;
-memory.reach(lengthBytes);
+    static ByteBuffer byteArrays(
+            ByteBufferInputStream in, boolean sharesPrefixes, int width, int count, HighWater memory)
+            throws IOException {
+        long lengthBytes = 3L * Long.BYTES * count;
+        memory.reach(lengthBytes);
         int[] prefixes = sharesPrefixes ? lengths(in, count) : new int[count];
         int[] suffixes = lengths(in, count);
         int size = plainSize(prefixes, suffixes, width, in.available());
-ByteBuffer plain = memory.reach(lengthBytes + size, () -> ByteBuffer.allocate(size))
+        ByteBuffer plain = memory.reach(lengthBytes + size, () -> ByteBuffer.allocate(size))
                 .order(ByteOrder.LITTLE_ENDIAN);
         int previous = 0;
         for (int i = 0; i < count; i++) {

@@ -16,7 +16,7 @@ public final class Page {
     static final int MAX_BYTES = 1 << 30;
 
     private static final int BYTES_PER_ELEMENT = 24;
-private static final int[] NO_INTS = {};
+    private static final int[] NO_INTS = {};
 
     final PlainValues plain = new PlainValues();
     byte[] decompressed = {};
@@ -42,27 +42,27 @@ private static final int[] NO_INTS = {};
     int idBitWidth;
 
     final HighWater storedMemory;
-final HighWater decodedMemory;
-final HighWater dictionaryMemory;
-final HighWater expandedMemory;
-private final HighWater rowMemory;
-private long rowBytes;
+    final HighWater decodedMemory;
+    final HighWater dictionaryMemory;
+    final HighWater expandedMemory;
+    private final HighWater rowMemory;
+    private long rowBytes;
 
-public Page(Allowance allowance) {
- storedMemory = new HighWater(allowance);
- decodedMemory = new HighWater(allowance);
- dictionaryMemory = new HighWater(allowance);
- expandedMemory = new HighWater(allowance);
- rowMemory = new HighWater(allowance);
-}
+    public Page(Allowance allowance) {
+        storedMemory = new HighWater(allowance);
+        decodedMemory = new HighWater(allowance);
+        dictionaryMemory = new HighWater(allowance);
+        expandedMemory = new HighWater(allowance);
+        rowMemory = new HighWater(allowance);
+    }
 
-/** Counts what an entry adds to its row. A list can repeat a dictionary's value, or a null, without end. */
-public void assemble(int entry, int valueBytes) {
- rowBytes = (repetition(entry) == 0 ? 0 : rowBytes) + BYTES_PER_ELEMENT + valueBytes;
- rowMemory.reach(2 * rowBytes);
-}
+    /** Counts what an entry adds to its row. A list can repeat a dictionary's value, or a null, without end. */
+    public void assemble(int entry, int valueBytes) {
+        rowBytes = (repetition(entry) == 0 ? 0 : rowBytes) + BYTES_PER_ELEMENT + valueBytes;
+        rowMemory.reach(2 * rowBytes);
+    }
 
-/** Makes later pages cheap to open, and their values dear to read. */
+    /** Makes later pages cheap to open, and their values dear to read. */
     public void expectFewReads(boolean few) {
         fewValuesWanted = few;
     }

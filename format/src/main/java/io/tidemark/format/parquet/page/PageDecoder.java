@@ -23,19 +23,22 @@ final class PageDecoder {
     private PageDecoder() {}
 
     /** About what decoding takes, going by the header. A count that no page can have is left for decoding to report. */
-static long memoryFor(Chunk chunk, PageHeader header) {
- long entries = header.isSetData_page_header() ? header.getData_page_header().getNum_values()
-   : header.isSetData_page_header_v2() ? header.getData_page_header_v2().getNum_values() : 0;
- long bytes = Page.withHeadroom(header.getUncompressed_page_size());
- if (header.isSetDictionary_page_header()) {
-   // Its values, their bounds, and their encoding as keys.
-   return 3 * bytes;
- }
- int arrays = chunk.leaf().maxRepetition() > 0 ? 3 : 2;
- return bytes + (entries > Math.min(chunk.values(), Page.MAX_ENTRIES) ? 0 : entries * arrays * Integer.BYTES);
-}
+    static long memoryFor(Chunk chunk, PageHeader header) {
+        long entries = header.isSetData_page_header()
+                ? header.getData_page_header().getNum_values()
+                : header.isSetData_page_header_v2()
+                        ? header.getData_page_header_v2().getNum_values()
+                        : 0;
+        long bytes = Page.withHeadroom(header.getUncompressed_page_size());
+        if (header.isSetDictionary_page_header()) {
+            // Its values, their bounds, and their encoding as keys.
+            return 3 * bytes;
+        }
+        int arrays = chunk.leaf().maxRepetition() > 0 ? 3 : 2;
+        return bytes + (entries > Math.min(chunk.values(), Page.MAX_ENTRIES) ? 0 : entries * arrays * Integer.BYTES);
+    }
 
-/** The result shares no memory with the input, so it can be cached. */
+    /** The result shares no memory with the input, so it can be cached. */
     static PlainValues dictionary(Chunk chunk, PageHeader header, ByteBuffer body) throws IOException {
         DictionaryPageHeader details = header.getDictionary_page_header();
         if (details.getEncoding() != Encoding.PLAIN && details.getEncoding() != Encoding.PLAIN_DICTIONARY) {
@@ -157,7 +160,9 @@ static long memoryFor(Chunk chunk, PageHeader header) {
                     Hybrid.decode(data, page.idBitWidth, page.ids, count, page.dictionary.count() - 1);
                 }
             }
-            default -> page.plain.wrap(RareEncodings.toPlain(leaf, encoding, data, count, page.expandedMemory), leaf.width(), count);
+            default ->
+                page.plain.wrap(
+                        RareEncodings.toPlain(leaf, encoding, data, count, page.expandedMemory), leaf.width(), count);
         }
     }
 

@@ -68,8 +68,8 @@ public final class PageStream {
             pageStart = window.position();
             PageHeader header = readHeader();
             ByteBuffer body = readBody(header);
-HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
-if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body))) {
+            HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
+            if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body))) {
                 rowsBefore += page.rowsStarted();
                 if (rowsBefore > chunk.rows()) {
                     throw damaged("it has more rows than its footer says", null);
@@ -121,7 +121,7 @@ if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body
             throw damagedPage("has an impossible size", null);
         }
         page.storedMemory.reach(length);
-ByteBuffer body = window.view(length);
+        ByteBuffer body = window.view(length);
         window.advance(length);
         if (header.isSetCrc() && header.getCrc() != PageSeal.bodyChecksum(body.array(), body.position(), length)) {
             throw damagedPage("does not match its checksum", null);
@@ -141,8 +141,8 @@ ByteBuffer body = window.view(length);
             }
             return false;
         } catch (TidemarkException noRoom) {
-throw noRoom;
-} catch (IOException | RuntimeException e) {
+            throw noRoom;
+        } catch (IOException | RuntimeException e) {
             throw damagedPage("cannot be decoded: " + e.getMessage(), e);
         }
     }

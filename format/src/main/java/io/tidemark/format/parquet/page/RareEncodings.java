@@ -22,15 +22,17 @@ final class RareEncodings {
 
     private RareEncodings() {}
 
-    static ByteBuffer toPlain(Leaf leaf, Encoding encoding, ByteBuffer data, int count, HighWater memory) throws IOException {
-Physical physical = leaf.physical();
+    static ByteBuffer toPlain(Leaf leaf, Encoding encoding, ByteBuffer data, int count, HighWater memory)
+            throws IOException {
+        Physical physical = leaf.physical();
         boolean bytes = physical == Physical.BYTE_ARRAY || physical == Physical.FIXED_LEN_BYTE_ARRAY;
         if (bytes && (encoding == Encoding.DELTA_BYTE_ARRAY || encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
-            return DeltaEncodings.byteArrays(stream(data), encoding == Encoding.DELTA_BYTE_ARRAY, leaf.width(), count, memory);
+            return DeltaEncodings.byteArrays(
+                    stream(data), encoding == Encoding.DELTA_BYTE_ARRAY, leaf.width(), count, memory);
         }
         if (encoding == Encoding.DELTA_BINARY_PACKED && (physical == Physical.INT32 || physical == Physical.INT64)) {
             memory.reach(2L * Long.BYTES * count);
-return drain(DeltaEncodings.integers(stream(data), count), leaf.width(), count);
+            return drain(DeltaEncodings.integers(stream(data), count), leaf.width(), count);
         }
         if (encoding == Encoding.BYTE_STREAM_SPLIT
                 && leaf.width() > 0

@@ -22,7 +22,7 @@ public final class ChunkValues {
     /** A dictionary's entries come once each. Returns whether any value is null. */
     public static boolean visit(StoredFile file, Chunk chunk, Visitor visitor) {
         byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + READ_BYTES));
-        Page page = new Page();
+        Page page = new Page(file.heapRoom());
         PageStream pages = new PageStream(
                 chunk, new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)), 0, null, page);
         boolean nulls = false;

@@ -40,7 +40,7 @@ final class ColumnFetch {
     private int spanEndRow;
 
     ColumnFetch(OpenFile file, Chunk chunk, Allowance memory) {
-this.page = new Page(memory);
+        this.page = new Page(memory);
         this.file = file;
         this.chunk = chunk;
         this.key = new IndexKey(file.origin(), chunk.start());

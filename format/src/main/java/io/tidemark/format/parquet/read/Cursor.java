@@ -33,7 +33,7 @@ final class Cursor {
     void skip() {
         requireEntry();
         page.assemble(entry, 0);
-value += page.hasValue(entry++) ? 1 : 0;
+        value += page.hasValue(entry++) ? 1 : 0;
     }
 
     /** Skips an entry, and those after it that repeat more deeply than the level. */
@@ -63,21 +63,21 @@ value += page.hasValue(entry++) ? 1 : 0;
     Object read(Conversion conversion) {
         requireEntry();
         if (!page.hasValue(entry)) {
- page.assemble(entry++, 0);
- return null;
-}
-PlainValues values = page.values();
-Object read;
-int length;
-try {
- int slot = page.slot(value++);
- length = values.length(slot);
- read = conversion.value(values.bytes(), values.start(slot), length);
-} catch (RuntimeException e) {
- throw unfit(pages, e);
-}
-page.assemble(entry++, length);
-return read;
+            page.assemble(entry++, 0);
+            return null;
+        }
+        PlainValues values = page.values();
+        Object read;
+        int length;
+        try {
+            int slot = page.slot(value++);
+            length = values.length(slot);
+            read = conversion.value(values.bytes(), values.start(slot), length);
+        } catch (RuntimeException e) {
+            throw unfit(pages, e);
+        }
+        page.assemble(entry++, length);
+        return read;
     }
 
     /** Called where the rows end, so that columns which disagree do not go unnoticed. */

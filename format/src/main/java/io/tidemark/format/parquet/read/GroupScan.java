@@ -26,13 +26,13 @@ final class GroupScan {
     private final OpenFile file;
     private final List<Leaf> leaves;
     private final List<Page> pages;
-private final HighWater bufferMemory;
+    private final HighWater bufferMemory;
     private final Deque<Loaded> loaded = new ArrayDeque<>();
     private List<byte[]> buffers = List.of();
     private int nextGroup;
 
     GroupScan(OpenFile file, Projection projection, Allowance memory) {
-this.bufferMemory = new HighWater(memory);
+        this.bufferMemory = new HighWater(memory);
         this.file = file;
         this.leaves = projection.sources().stream().map(Projection.Source::leaf).toList();
         this.pages = leaves.stream().map(leaf -> new Page(memory)).toList();
@@ -116,7 +116,7 @@ this.bufferMemory = new HighWater(memory);
                             .toList()));
         }
         bufferMemory.reach(Math.min(bytes, BUFFER_BYTES));
-release();
+        release();
         buffers = reads.readInBulk(Buffers::take);
         loaded.addAll(batch);
         nextGroup += batch.size();

@@ -41,7 +41,11 @@ record PageIndex(long[] starts, int[] firstRows) {
     static PageIndex scan(StoredFile file, Chunk chunk, int windowBytes) {
         byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + windowBytes));
         PageStream pages = new PageStream(
-                chunk, new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)), 0, null, new Page(file.heapRoom()));
+                chunk,
+                new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)),
+                0,
+                null,
+                new Page(file.heapRoom()));
         List<PageLocation> locations = new ArrayList<>();
         for (int firstRow = 0; pages.next(); firstRow = pages.rowsSeen()) {
             // Old writers let a row run on into the next page.

@@ -18,12 +18,12 @@ public final class RowFetch {
 
     private final OpenFile file;
     private final Projection projection;
-private final Allowance memory;
+    private final Allowance memory;
 
     public RowFetch(OpenFile file, Projection projection) {
         this.file = file;
         this.projection = projection;
-this.memory = file.stored().heapRoom();
+        this.memory = file.stored().heapRoom();
     }
 
     public List<Object[]> fetch(int[] positions) {
@@ -79,8 +79,8 @@ this.memory = file.stored().heapRoom();
     private List<Object[]> assemble(List<ColumnFetch> columns, int[] positions) {
         List<Object[]> rows = new ArrayList<>(positions.length);
         Cursor[] cursors = new Cursor[columns.size()];
-HighWater rowMemory = new HighWater(memory);
-long rowBytes = 0;
+        HighWater rowMemory = new HighWater(memory);
+        long rowBytes = 0;
         for (int i = 0; i < positions.length; i++) {
             if (i > 0 && positions[i] == positions[i - 1]) {
                 rows.add(rows.get(i - 1).clone());
@@ -90,8 +90,8 @@ long rowBytes = 0;
                 cursors[column] = columns.get(column).seek(positions[i]);
             }
             rows.add(projection.readRow(cursors));
-rowBytes += RowSize.of(rows.get(i));
-rowMemory.reach(rowBytes);
+            rowBytes += RowSize.of(rows.get(i));
+            rowMemory.reach(rowBytes);
         }
         return rows;
     }

@@ -1,0 +1,208 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.key.KeyLimit;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.schema.Type;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.local.ClusterOptions;
+import io.tidemark.node.local.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Inputs that inflate, against one server that exits if its heap runs out. */
+class SmallHeapTest {
+    private static final int MIB = 1 << 20;
+    private static final List<Column> TEXT = List.of(new Column(1, "text", Type.Primitive.STRING, false));
+
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static Api server;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
+                .workers(0)
+                .serverHeapMib(320)
+                .allow(dir.resolve("lake").toString())
+                .build());
+        server = new Api(cluster.serverUrls().getFirst());
+    }
+
+    @AfterEach
+    void itIsStillThere() {
+        server.get("/health").ok();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.down();
+    }
+
+    @Test
+    void bulkLoadsAtOnceAreTakenWholeOrTurnedAway() {
+        Api table = server.createTable("bulk", "'key': ['text']", "text string");
+        for (int i = 0; i < 12; i++) {
+            table.post("/indexes", "{'name': 'i" + i + "', 'columns': ['text'], 'layout': 'sorted'}")
+                    .ok();
+        }
+        byte[] file = parquet(TEXT, IntStream.range(0, 200_000).mapToObj(i -> "key-" + i % 199_999));
+
+        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503);
+
+        table.commit("alone", table.upload("rows", Api.PARQUET, file)).ok();
+        assertThat(table.with("Accept", "text/csv").get("/rows").text().lines())
+                .hasSize(1 + 199_999)
+                .containsOnlyOnce("key-0");
+    }
+
+    @Test
+    void largeValuesInSmallFilesAreBounded() {
+        Api table = server.createTable("values", "", "text string");
+        byte[] file = parquet(TEXT, Collections.nCopies(400, "x".repeat(MIB / 2)).stream());
+
+        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503);
+        table.upload("rows", Api.PARQUET, file).ok();
+    }
+
+    @Test
+    void aPageThatInflatesIsRefusedInAnUploadAndInAScan() throws IOException {
+        Api table = server.createTable("page", "", "text string");
+        byte[] file = parquet(TEXT, Stream.of("x".repeat(120 * MIB)));
+
+        assertThat(table.upload("rows", Api.PARQUET, file).fails(413, "too_large"))
+                .contains("smaller pages");
+        table.importFiles(
+                        Files.write(Files.createDirectories(dir.resolve("lake")).resolve("page.parquet"), file))
+                .ok();
+        assertThat(table.get("/rows").fails(413, "too_large")).contains("page.parquet");
+    }
+
+    @Test
+    void aListThatRepeatsOneValueIsRefused() {
+        Api table = server.createTable("list", "", "texts list<string>");
+        List<Column> columns = Schemas.create(List.of(new ColumnDefinition("texts", "list<string>", false)), List.of())
+                .columns();
+
+        table.upload("rows", Api.PARQUET, parquet(columns, Stream.of(Collections.nCopies(40_000, "x".repeat(10_000)))))
+                .fails(413, "too_large");
+    }
+
+    @Test
+    void aLineWithoutEndIsRefused() {
+        Api table = server.createTable("line", "", "numbers list<long>");
+
+        table.upload("rows", "numbers\n" + ",".repeat(100 * MIB)).fails(413, "too_large");
+        table.upload(
+                        "rows",
+                        "application/x-ndjson",
+                        ("{\"numbers\": [" + "1000,".repeat(20 * MIB)).getBytes(StandardCharsets.UTF_8))
+                .fails(413, "too_large");
+    }
+
+    @Test
+    void keysThatAreStoredWholeHaveALimit() {
+        String row = "text\n" + "x".repeat(KeyLimit.MAX_BYTES + 1) + "\n";
+        assertThat(server.createTable("keyed", "'key': ['text']", "text string")
+                        .upload("rows", row)
+                        .fails(413, "too_large"))
+                .contains("65536");
+
+        Api table = server.createTable("indexed", "", "text string");
+        table.post("/indexes", "{'name': 'hash', 'columns': ['text'], 'layout': 'hash'}")
+                .ok();
+        table.write(row);
+        table.post("/indexes", "{'name': 'sorted', 'columns': ['text'], 'layout': 'sorted'}")
+                .ok();
+        table.upload("rows", row).fails(413, "too_large");
+    }
+
+    @Test
+    void aPlanWithAHugeFilterComesInSmallReplies() throws Exception {
+        Api table = server.createTable("plan", "", "text string");
+        table.commit(
+                        "files",
+                        IntStream.range(0, 30)
+                                .mapToObj(i -> table.upload("rows", "text\n" + i + "\n"))
+                                .toArray(Api.Reply[]::new))
+                .ok();
+        ObjectNode request = Json.object();
+        ArrayNode values = request.putObject("filter")
+                .put("type", "in")
+                .put("term", "text")
+                .putArray("values");
+        IntStream.range(0, 20_000).forEach(i -> values.add("v".repeat(50) + i));
+
+        List<String> files = new ArrayList<>();
+        Deque<JsonNode> replies = new ArrayDeque<>(List.of(ask("plan", request)));
+        while (!replies.isEmpty()) {
+            JsonNode reply = replies.remove();
+            for (JsonNode task : reply.path("file-scan-tasks")) {
+                assertThat(task.get("residual-filter").equals(request.get("filter")))
+                        .isTrue();
+                files.add(task.at("/data-file/file-path").asText());
+            }
+            for (JsonNode token : reply.path("plan-tasks")) {
+                replies.add(ask("tasks", Json.object().set("plan-task", token)));
+            }
+        }
+        assertThat(files).hasSize(30).doesNotHaveDuplicates();
+    }
+
+    private static JsonNode ask(String what, JsonNode request) throws Exception {
+        HttpResponse<byte[]> reply = server.client()
+                .send(
+                        HttpRequest.newBuilder(
+                                        URI.create(server.url() + "/iceberg/v1/namespaces/default/tables/plan/" + what))
+                                .POST(HttpRequest.BodyPublishers.ofString(request.toString()))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofByteArray());
+        assertThat(reply.body().length).isLessThan(6 * MIB);
+        return new Api.Reply(reply).ok();
+    }
+
+    private static List<Integer> uploadAtOnce(Api table, byte[] file) {
+        try (SystemScheduler threads = new SystemScheduler()) {
+            return threads.map(
+                    Collections.nCopies(8, file),
+                    8,
+                    body -> table.upload("rows", Api.PARQUET, body).status());
+        }
+    }
+
+    private static byte[] parquet(List<Column> column, Stream<?> values) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter file = new ParquetWriter(column, bytes);
+        values.forEach(value -> file.write(new Object[] {value}));
+        file.finish("upload");
+        return bytes.toByteArray();
+    }
+}
