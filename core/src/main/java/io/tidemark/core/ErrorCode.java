@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum ErrorCode {
     INVALID(400),
     UNAUTHORIZED(401),
+    /** The token is right, but lacks the access that the request needs. */
+    FORBIDDEN(403),
     NOT_FOUND(404),
     EXISTS(409),
     NOT_READY(409),

@@ -1,17 +1,16 @@
 package io.tidemark.node;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.access.Tokens;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.http.Tls;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A node's token and TLS. Secrets come from files or the environment, because anyone can read a command line. */
+/** A node's tokens and TLS. Secrets come from files or the environment, because anyone can read a command line. */
 final class SecurityOptions {
     private static final String TOKEN_VARIABLE = "TIDEMARK_TOKEN";
     private static final String PASSWORD_VARIABLE = "TIDEMARK_TLS_PASSWORD";
@@ -19,9 +18,16 @@ final class SecurityOptions {
     @Option(
             names = "--token-file",
             paramLabel = "FILE",
-            description =
-                    "Holds the token that every request must bring. Default: the value of $" + TOKEN_VARIABLE + ".")
+            description = "Holds the cluster's token, which allows everything. Default: the value of $" + TOKEN_VARIABLE
+                    + ".")
     private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--access-file",
+            paramLabel = "FILE",
+            description =
+                    "Holds users' tokens, one a line: NAME read|write|admin TOKEN. Changes count within a second.")
+    private @Nullable Path accessFile;
 
     @Option(
             names = "--tls-keystore",
@@ -38,21 +44,21 @@ final class SecurityOptions {
     Security load(Map<String, String> environment) {
         char[] password = environment.getOrDefault(PASSWORD_VARIABLE, "").toCharArray();
         return new Security(
-                token(environment),
+                tokens(environment),
                 Optional.ofNullable(keyStore).map(file -> Tls.serving(file, password)),
                 Optional.ofNullable(trustStore).map(file -> Tls.trusting(file, password)));
     }
 
-    private Optional<String> token(Map<String, String> environment) {
-        String token;
-        try {
-            token = tokenFile == null ? environment.get(TOKEN_VARIABLE) : Files.readString(tokenFile);
-        } catch (IOException e) {
-            throw ErrorCode.INVALID.error("Cannot read the token file: " + e, e);
+    private Optional<Tokens> tokens(Map<String, String> environment) {
+        Optional<Tokens> cluster = tokenFile == null
+                ? Optional.ofNullable(environment.get(TOKEN_VARIABLE)).map(Tokens::of)
+                : Optional.of(Tokens.from(tokenFile, System::nanoTime));
+        if (accessFile == null) {
+            return cluster;
         }
-        if (token != null && !token.strip().matches("\\p{Graph}+")) {
-            throw ErrorCode.INVALID.error("Invalid token: it must be one word of ASCII characters, and not empty");
-        }
-        return Optional.ofNullable(token).map(String::strip);
+        return Optional.of(cluster.orElseThrow(() ->
+                        ErrorCode.INVALID.error("Cannot use --access-file with no token for the nodes themselves. Set "
+                                + TOKEN_VARIABLE + " or --token-file."))
+                .withUsers(accessFile, System::nanoTime));
     }
 }

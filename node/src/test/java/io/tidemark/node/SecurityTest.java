@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.node.access.Tokens;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
@@ -148,8 +149,8 @@ class SecurityTest {
                     .startsWith("HTTP/1.1 200");
         }
         assertThatThrownBy(() -> new Api(first).get("/health")).hasCauseInstanceOf(javax.net.ssl.SSLException.class);
-        try (HttpTransport stranger =
-                new HttpTransport(new Security(Optional.of("other"), Optional.empty(), Optional.of(context)))) {
+        try (HttpTransport stranger = new HttpTransport(
+                new Security(Optional.of(Tokens.of("other")), Optional.empty(), Optional.of(context)))) {
             assertThatThrownBy(() -> stranger.call(first, new byte[1], Duration.ofMinutes(1)))
                     .hasMessageContaining("token is wrong");
             assertThat(stranger.healthy(first, Duration.ofMinutes(1))).isTrue();

@@ -46,7 +46,7 @@ final class DurableFolders {
             return;
         }
         prepare(parent);
-        Files.createDirectories(folder);
+        PrivateFiles.createFolders(folder);
         sync(parent);
         prepared.put(folder, true);
     }

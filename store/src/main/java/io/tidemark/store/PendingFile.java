@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,7 +40,7 @@ final class PendingFile implements AutoCloseable {
         folder = Objects.requireNonNull(target.getParent());
         folders.prepare(folder);
         hidden = hiddenName(target);
-        channel = FileChannel.open(hidden, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        channel = PrivateFiles.create(folder, hidden);
     }
 
     static void removeIfAbandoned(DurableFolders folders, Path file) throws IOException {

@@ -11,6 +11,7 @@ import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunWriter;
+import io.tidemark.node.access.Tokens;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Security;
 import io.tidemark.store.ObjectStore;
@@ -38,7 +39,8 @@ public final class Crowd implements AutoCloseable {
     Crowd(int size, ObjectStore store, Scheduler scheduler) {
         ReadCache cache = new ReadCache(scheduler, CACHE_BYTES);
         ObjectStore slowStore = new DelayedStore(store, scheduler, Duration.ofMillis(500), Duration.ofSeconds(3));
-        Security security = new Security(Optional.ofNullable(NodeStats.token()), Optional.empty(), Optional.empty());
+        Security security = new Security(
+                Optional.ofNullable(NodeStats.token()).map(Tokens::of), Optional.empty(), Optional.empty());
         for (int i = 0; i < size; i++) {
             // Not shared: thousands of threads would queue for the lock of one connection pool.
             HttpTransport http = new HttpTransport(security);

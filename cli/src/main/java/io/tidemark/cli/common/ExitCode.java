@@ -24,7 +24,7 @@ public final class ExitCode {
             case EXISTS, NOT_READY, REFUSED -> CONFLICT;
             case EXPIRED -> EXPIRED;
             case UNAVAILABLE -> UNAVAILABLE;
-            case UNAUTHORIZED -> UNAUTHORIZED;
+            case UNAUTHORIZED, FORBIDDEN -> UNAUTHORIZED;
             case DAMAGED, INTERNAL -> FAILED;
         };
     }

@@ -7,6 +7,7 @@ import io.tidemark.client.TimelineEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,8 +25,13 @@ public final class TimelineCommand extends TableBoundCommand {
         report(
                 Map.of("events", events),
                 () -> printTable(
-                        List.of("INSTANT", "TIME", "KIND", "DETAIL"),
+                        List.of("INSTANT", "TIME", "KIND", "CALLER", "DETAIL"),
                         events,
-                        event -> List.of(Long.toString(event.instant()), event.time(), event.kind(), event.detail())));
+                        event -> List.of(
+                                Long.toString(event.instant()),
+                                event.time(),
+                                event.kind(),
+                                Objects.requireNonNullElse(event.caller(), "-"),
+                                event.detail())));
     }
 }

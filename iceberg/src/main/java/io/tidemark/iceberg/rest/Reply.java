@@ -56,6 +56,7 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
         return switch (error.code()) {
             case INVALID, EXPIRED, TOO_LARGE -> error(400, "BadRequestException", message);
             case UNAUTHORIZED -> error(401, "NotAuthorizedException", message);
+            case FORBIDDEN -> error(403, "ForbiddenException", message);
             case NOT_FOUND -> error(404, "NoSuchTableException", message);
             case EXISTS -> error(409, "AlreadyExistsException", message);
             case REFUSED -> error(409, "CommitFailedException", message);

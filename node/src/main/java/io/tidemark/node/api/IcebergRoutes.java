@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Reply;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
@@ -17,7 +18,8 @@ public record IcebergRoutes(IcebergCatalog catalog) {
     private static final String PREFIX = "/iceberg";
 
     List<Route> routes() {
-        return List.of(Route.of(Route.ANY_METHOD, PREFIX + "/*", Lane.CATALOG, this::handle));
+        return List.of(Route.of(Route.ANY_METHOD, PREFIX + "/*", Lane.CATALOG, this::handle)
+                .needing(Access.READ));
     }
 
     /** The node's {@link ErrorStyle}: Iceberg's for the paths of its protocol, and the API's for all others. */
@@ -31,13 +33,11 @@ public record IcebergRoutes(IcebergCatalog catalog) {
     }
 
     private void handle(Exchange exchange) throws IOException {
+        String path = exchange.rawPath().substring(PREFIX.length());
+        byte[] body = exchange.bodyBytes();
+        exchange.require(IcebergAccess.neededFor(exchange.method(), path, body));
         Reply reply = catalog.handle(
-                exchange.method(),
-                exchange.rawPath().substring(PREFIX.length()),
-                exchange.query(),
-                exchange.headers(),
-                exchange.bodyBytes(),
-                exchange::clientWaiting);
+                exchange.method(), path, exchange.query(), exchange.headers(), body, exchange::clientWaiting);
         exchange.setStatus(reply.status());
         reply.headers().forEach(exchange::setHeader);
         if (reply.body().length > 0) {

@@ -14,6 +14,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.MediaType;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -36,7 +37,8 @@ record ReadRoutes(Server server, Scheduler scheduler) {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
                         .withQuery("at", "at_time", "columns", "column", "limit", "after"),
-                Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup),
+                Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup)
+                        .needing(Access.READ),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.transfer.NewPartitions;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
@@ -32,7 +33,8 @@ public record ServerApi(
                         new IcebergRoutes(new IcebergCatalog(context, server, imports)).routes(),
                         new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
                         List.of(
-                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),
+                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store)
+                                        .needing(Access.WRITE),
                                 HttpTransport.route(server::handle)))
                 .flatMap(List::stream)
                 .toList();

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +42,7 @@ public final class Spool implements Scratch, AutoCloseable {
     <T> T hold(InputStream input, BiFunction<ObjectStore, String, T> use) {
         try {
             // Anyone may empty the node's folder at any time.
-            Path file = Files.createTempFile(Files.createDirectories(folder), "upload-", ".parquet");
+            Path file = Files.createTempFile(PrivateFiles.createFolders(folder), "upload-", ".parquet");
             try (ObjectStore store = new FolderStore(folder);
                     OutputStream output = Files.newOutputStream(file)) {
                 input.transferTo(output);
@@ -57,7 +58,7 @@ public final class Spool implements Scratch, AutoCloseable {
     /** The file loses its name at once, so its space is freed when the JDK closes the unreachable channel. */
     @Override
     public Kept keep(byte[] bytes) throws IOException {
-        Path file = Files.createTempFile(Files.createDirectories(folder), "spill-", "");
+        Path file = Files.createTempFile(PrivateFiles.createFolders(folder), "spill-", "");
         try {
             Files.write(file, bytes);
             FileChannel channel = FileChannel.open(file);

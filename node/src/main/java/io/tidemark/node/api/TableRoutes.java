@@ -12,6 +12,7 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.transfer.NewPartitions;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -42,8 +43,11 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 Route.json("POST", Paths.TABLE + "/compact", Lane.UPKEEP, this::compact),
                 Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
                 Route.json("GET", "/v1/columns", Lane.CONTROL, this::fileColumns)
-                        .withQuery("file"),
-                Route.json("GET", "/v1/files", Lane.SCAN, this::files).withQuery("place", "new_to"));
+                        .withQuery("file")
+                        .needing(Access.WRITE),
+                Route.json("GET", "/v1/files", Lane.SCAN, this::files)
+                        .needing(Access.WRITE)
+                        .withQuery("place", "new_to"));
     }
 
     private Object create(Exchange exchange) {

@@ -33,6 +33,7 @@ record Views(boolean hasWorkers) {
         view.put("retain_seconds", retention.instantSeconds())
                 .put("request_seconds", retention.requestSeconds())
                 .put("erase_seconds", retention.eraseSeconds())
+                .put("feature_level", table.header().level())
                 .put("instant", table.instant())
                 .put("oldest_instant", table.horizon())
                 .put("files", table.files().live().files())
@@ -89,6 +90,7 @@ record Views(boolean hasWorkers) {
                 .put("time", Instant.ofEpochMilli(event.timeMillis()).toString())
                 .put("kind", lowerCase(event.kind()))
                 .put("detail", event.detail())
+                .put("caller", event.caller())
                 .put("files", event.files())
                 .put("rows", event.rows());
     }

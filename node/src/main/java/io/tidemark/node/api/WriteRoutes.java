@@ -12,6 +12,7 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.transfer.NewPartitions;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
@@ -34,8 +35,10 @@ record WriteRoutes(
                 Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange)))
                         .withQuery("known"),
                 Route.json("POST", Paths.TABLE + "/parts", Lane.UPLOAD, exchange -> Map.of("part", upload(exchange)))
-                        .withQuery("kind"),
-                Route.json("POST", Paths.TABLE + "/commits", Lane.COMMIT, this::commit));
+                        .withQuery("kind")
+                        .needing(Access.WRITE),
+                Route.json("POST", Paths.TABLE + "/commits", Lane.COMMIT, this::commit)
+                        .needing(Access.WRITE));
     }
 
     private TableSpec spec(Exchange exchange) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.node.access.Principal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,14 +65,15 @@ final class Dispatcher extends Handler.Abstract {
             String path = Request.getPathInContext(request);
             RouteTable.Match match = routes().find(request.getMethod(), path).orElse(null);
             if (match == null) {
-                guard.check(request);
+                guard.identify(request);
                 throw ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path);
             }
             name = match.route().method() + " " + match.route().path();
-            if (!match.route().open()) {
-                guard.check(request);
-            }
-            run(match, request, response);
+            run(
+                    match,
+                    request,
+                    response,
+                    new Visit(request, match.route().open() ? Principal.STRANGER : guard.identify(request)));
             record(request, new Outcome(name, response.getStatus()));
             callback.succeeded();
         } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -99,17 +101,18 @@ final class Dispatcher extends Handler.Abstract {
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. " + startNote).strip()));
     }
 
-    private void run(RouteTable.Match match, Request request, Response response) throws IOException {
+    private void run(RouteTable.Match match, Request request, Response response, Visit visit) throws IOException {
         Route route = match.route();
+        visit.require(route.access());
         try (Admission.Ticket ticket = admission.admit(route.lane(), () -> ClientConnection.cut(request))) {
             ticket.allowBody(request.getLength());
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
             ReplyBody reply = new ReplyBody(response, ticket.pace);
             response.getHeaders().add(BROWSER_RULES);
             try {
-                Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply);
+                Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply, visit);
                 checkQuery(route, exchange);
-                ClientWatch.during(exchange, route.action());
+                ClientWatch.during(exchange, _ -> visit.run(route.action(), exchange));
             } catch (RuntimeException e) {
 
                 throw body.failure().isPresent() ? body.failure().get() : e;

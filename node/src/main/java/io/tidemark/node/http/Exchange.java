@@ -1,6 +1,7 @@
 package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.access.Access;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,13 +30,15 @@ public final class Exchange {
     private final Admission.Ticket ticket;
     private final RequestBody body;
     private final ReplyBody reply;
+    private final Visit visit;
 
     Exchange(
             Response response,
             Map<String, String> pathParameters,
             Admission.Ticket ticket,
             RequestBody body,
-            ReplyBody reply) {
+            ReplyBody reply,
+            Visit visit) {
         this.request = response.getRequest();
         this.response = response;
         this.pathParameters = pathParameters;
@@ -43,6 +46,12 @@ public final class Exchange {
         this.ticket = ticket;
         this.body = body;
         this.reply = reply;
+        this.visit = visit;
+    }
+
+    /** For a request that needs more than its route does. Throws {@code forbidden}. */
+    public void require(Access access) {
+        visit.require(access);
     }
 
     public String method() {

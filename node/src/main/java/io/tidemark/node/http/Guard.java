@@ -2,40 +2,39 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
+import io.tidemark.node.access.Principal;
+import io.tidemark.node.access.Tokens;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.Request;
-import org.jspecify.annotations.Nullable;
 
-/** Decides who may call: whoever has the token or, on a node with none, any local program but no foreign web page. */
+/** Decides who is calling: the owner of a token or, on a node with none, any local program but no foreign web page. */
 final class Guard {
     private static final String SCHEME = "Bearer ";
 
-    private final byte @Nullable [] token;
+    private final Optional<Tokens> tokens;
 
-    Guard(Optional<String> token) {
-        this.token = token.map(text -> text.getBytes(StandardCharsets.UTF_8)).orElse(null);
+    Guard(Optional<Tokens> tokens) {
+        this.tokens = tokens;
     }
 
     static String authorization(String token) {
         return SCHEME + token;
     }
 
-    void check(Request request) {
-        if (token == null) {
+    Principal identify(Request request) {
+        if (tokens.isEmpty()) {
             checkLocal(request);
-            return;
+            return Principal.LOCAL;
         }
         String given = request.getHeaders().get(HttpHeader.AUTHORIZATION);
         if (given == null || !given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw ErrorCode.UNAUTHORIZED.error("This node needs a token. Send it as 'Authorization: Bearer TOKEN'.");
         }
-        if (!MessageDigest.isEqual(given.substring(SCHEME.length()).getBytes(StandardCharsets.UTF_8), token)) {
-            throw ErrorCode.UNAUTHORIZED.error("The token is wrong");
-        }
+        return tokens.get()
+                .identify(given.substring(SCHEME.length()))
+                .orElseThrow(() -> ErrorCode.UNAUTHORIZED.error("The token is wrong"));
     }
 
     /** A page can make a browser post to loopback, and can point its own host name there to read the replies too. */

@@ -35,7 +35,7 @@ public final class HttpServer implements AutoCloseable {
     /** Starts to listen. Each {@link Pool} gets its share of {@code heapBytes}. */
     public HttpServer(
             InetSocketAddress address, Security security, long heapBytes, ErrorStyle errors, MeterRegistry metrics) {
-        if (security.token().isEmpty() && !address.getAddress().isLoopbackAddress()) {
+        if (security.tokens().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()
                     + " with no token. Set TIDEMARK_TOKEN or --token-file, the same on every node.");
         }
@@ -47,7 +47,7 @@ public final class HttpServer implements AutoCloseable {
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);
         jetty = new Server(threads);
         connector = connector(jetty, address, security);
-        dispatcher = new Dispatcher(new Guard(security.token()), new Admission(heapBytes), errors, metrics);
+        dispatcher = new Dispatcher(new Guard(security.tokens()), new Admission(heapBytes), errors, metrics);
         jetty.addConnector(connector);
         jetty.setHandler(new GracefulHandler(dispatcher));
         jetty.setErrorHandler((request, response, done) -> Failures.reportRefused(request, response, done, errors));

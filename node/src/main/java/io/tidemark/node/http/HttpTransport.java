@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
+import io.tidemark.node.access.Tokens;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -52,7 +53,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
             .build();
 
     private final CloseableHttpClient client;
-    private final Optional<String> token;
+    private final Optional<Tokens> tokens;
     private final Set<String> misconfigured = ConcurrentHashMap.newKeySet();
     /** A socket's own time-out covers neither a blocked write nor the call as a whole. */
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
@@ -65,7 +66,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
                 .setMaxConnTotal(Integer.MAX_VALUE);
         security.clientTls().map(DefaultClientTlsStrategy::new).ifPresent(pool::setTlsSocketStrategy);
         client = HttpClients.createMinimal(pool.build());
-        token = security.token();
+        tokens = security.tokens();
         deadlines.setRemoveOnCancelPolicy(true);
     }
 
@@ -119,7 +120,8 @@ public final class HttpTransport implements Transport, AutoCloseable {
     }
 
     private byte[] send(String url, HttpUriRequestBase request, Duration timeout) {
-        token.ifPresent(secret -> request.setHeader(HttpHeaders.AUTHORIZATION, Guard.authorization(secret)));
+        tokens.map(Tokens::own)
+                .ifPresent(secret -> request.setHeader(HttpHeaders.AUTHORIZATION, Guard.authorization(secret)));
         try {
             Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
             try {

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.node.access.Access;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -9,9 +10,9 @@ import java.util.function.Function;
  *
  * @param path a template such as {@code /v1/tables/{table}}, or a prefix that ends in {@code /*}
  * @param query the query parameters that it takes; a prefix route takes any
- * @param open whether it needs no token
+ * @param access what its caller needs. Unless the route says otherwise, only an administrator may do more than GET.
  */
-public record Route(String method, String path, Lane lane, List<String> query, boolean open, Action action) {
+public record Route(String method, String path, Lane lane, List<String> query, Access access, Action action) {
     public static final String ANY_METHOD = "*";
 
     /** Replies through the exchange. The reply is complete only if this returns normally. */
@@ -21,7 +22,8 @@ public record Route(String method, String path, Lane lane, List<String> query, b
     }
 
     public static Route of(String method, String path, Lane lane, Action action) {
-        return new Route(method, path, lane, List.of(), false, action);
+        Access access = lane == Lane.INTERNAL ? Access.NODE : method.equals("GET") ? Access.READ : Access.ADMIN;
+        return new Route(method, path, lane, List.of(), access, action);
     }
 
     /** A route that replies with what the function returns, as JSON. */
@@ -30,11 +32,23 @@ public record Route(String method, String path, Lane lane, List<String> query, b
     }
 
     public Route withQuery(String... names) {
-        return new Route(method, path, lane, List.of(names), open, action);
+        return new Route(method, path, lane, List.of(names), access, action);
     }
 
     public Route withoutToken() {
-        return new Route(method, path, lane, query, true, action);
+        return needing(Access.NONE);
+    }
+
+    public Route needing(Access needed) {
+        return new Route(method, path, lane, query, needed, action);
+    }
+
+    public Route running(Action other) {
+        return new Route(method, path, lane, query, access, other);
+    }
+
+    public boolean open() {
+        return access == Access.NONE;
     }
 
     /** HEAD is a GET whose body is left out, so it is not offered where making that body reads a whole table. */

@@ -1,14 +1,15 @@
 package io.tidemark.node.local;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -30,8 +31,8 @@ final class Processes {
     static Process start(LocalNode node, Map<String, String> environment, Path log) throws IOException {
         List<String> command = new ArrayList<>(node.command());
         command.addFirst("nohup");
-        Files.createDirectories(log.getParent());
-        Files.createDirectories(Path.of(node.dir()));
+        PrivateFiles.createFolders(Objects.requireNonNull(log.getParent()));
+        PrivateFiles.createFolders(Path.of(node.dir()));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

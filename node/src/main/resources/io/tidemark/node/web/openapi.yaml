@@ -572,7 +572,7 @@ components:
             properties:
               error:
                 type: string
-                enum: [invalid, unauthorized, not_found, exists, not_ready, refused, expired, too_large, damaged, internal, unavailable]
+                enum: [invalid, unauthorized, forbidden, not_found, exists, not_ready, refused, expired, too_large, damaged, internal, unavailable]
               message: {type: string}
   schemas:
     Long: {type: integer, format: int64, minimum: 0}
@@ -597,6 +597,7 @@ components:
         retain_seconds: {$ref: "#/components/schemas/Long"}
         request_seconds: {$ref: "#/components/schemas/Long"}
         erase_seconds: {$ref: "#/components/schemas/Long"}
+        feature_level: {type: integer}
         instant: {$ref: "#/components/schemas/Long"}
         oldest_instant: {$ref: "#/components/schemas/Long"}
         files: {$ref: "#/components/schemas/Long"}
@@ -645,6 +646,7 @@ components:
         time: {type: string, format: date-time}
         kind: {type: string}
         detail: {type: string}
+        caller: {type: [string, "null"], description: The name of the token that asked for it}
         files: {$ref: "#/components/schemas/Long"}
         rows: {$ref: "#/components/schemas/Long"}
     Latency:

@@ -7,6 +7,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.PrivateFiles;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -171,7 +172,7 @@ public final class DiskCache implements AutoCloseable {
                 return;
             }
             // Anyone may empty the node's folder at any time.
-            Files.createDirectories(folder);
+            PrivateFiles.createFolders(folder);
             blocks.put(block, BlockFile.write(path, bytes));
             misses.invalidate(block);
         } catch (TidemarkException e) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Message {
     /** Runs a command if the receiver is the table's sequencer. */
-    record Forward(String tableId, byte[] command) implements Message {}
+    record Forward(String tableId, byte[] command, @Nullable String caller) implements Message {}
 
     /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
     record Ping(String tableId) implements Message {}

@@ -18,6 +18,7 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -171,10 +172,10 @@ final class HostedTable implements TableSource {
         }
     }
 
-    long executeHere(Command command) {
+    long executeHere(Command command, @Nullable String author) {
         Leadership leadership = succession.leadership().orElseThrow(Succession::notLeading);
         try {
-            return command.run(leadership);
+            return Author.actingAs(author, () -> command.run(leadership));
         } catch (DamagedObjectException damage) {
             // A fence ends this term's pins, so the object may just have been cleaned up by a successor.
             leadership.term().confirmedState();
@@ -197,9 +198,10 @@ final class HostedTable implements TableSource {
         }
         Leader leader = known.leader();
         boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
+        String author = Author.current();
         CompletableFuture<Long> outcome = scheduler.fork(() -> here
-                ? executeHere(command)
-                : new Message.Forward(id, Smile.write(command))
+                ? executeHere(command, author)
+                : new Message.Forward(id, Smile.write(command), author)
                         .send(host.node().transport(), leader.url(), command.timeout(), Long.class));
         // A frozen sequencer never replies, so its successor's fence ends the wait.
         while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {

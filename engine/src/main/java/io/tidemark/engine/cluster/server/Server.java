@@ -262,7 +262,8 @@ public final class Server implements AutoCloseable {
     public byte[] handle(byte[] message) {
         return Smile.write(Result.of(() -> switch (Smile.read(message, Message.class)) {
             case Message.Forward forward ->
-                tables.alreadyHosted(forward.tableId()).executeHere(Smile.read(forward.command(), Command.class));
+                tables.alreadyHosted(forward.tableId())
+                        .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).succession().vouch();
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));

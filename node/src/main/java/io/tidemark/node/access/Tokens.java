@@ -1,0 +1,68 @@
+package io.tidemark.node.access;
+
+import io.tidemark.core.ErrorCode;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The tokens that a node accepts: the cluster's own, of which it sends the first to other nodes, and its users'. */
+public final class Tokens {
+    private final Supplier<List<String>> cluster;
+    private final Supplier<List<Grant>> users;
+    private volatile List<String> lastOfCluster;
+
+    private Tokens(Supplier<List<String>> cluster, Supplier<List<Grant>> users) {
+        this.cluster = cluster;
+        this.users = users;
+        this.lastOfCluster = cluster.get();
+        if (lastOfCluster.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid token: the token file is empty");
+        }
+    }
+
+    public static Tokens of(String clusterToken) {
+        try {
+            List<String> only = List.of(Grant.checked(clusterToken.strip()));
+            return new Tokens(() -> only, List::of);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID.error("Invalid token: " + e.getMessage(), e);
+        }
+    }
+
+    public static Tokens from(Path tokenFile, LongSupplier nanoTime) {
+        return new Tokens(new TokenFile<>(tokenFile, Grant::checked, nanoTime), List::of);
+    }
+
+    public Tokens withUsers(Path accessFile, LongSupplier nanoTime) {
+        return new Tokens(cluster, new TokenFile<>(accessFile, Grant::parse, nanoTime));
+    }
+
+    /** What this node sends. */
+    public String own() {
+        return ofCluster().getFirst();
+    }
+
+    /** A token that is listed twice gets the lesser access. */
+    public Optional<Principal> identify(String token) {
+        String digest = Grant.digestOf(token);
+        if (ofCluster().stream().map(Grant::digestOf).anyMatch(digest::equals)) {
+            return Optional.of(Principal.CLUSTER);
+        }
+        return users.get().stream()
+                .filter(grant -> grant.digest().equals(digest))
+                .map(Grant::principal)
+                .min(Comparator.comparing(Principal::access));
+    }
+
+    /** A file that is being rewritten is empty for a moment, and nodes with no token could not reach each other. */
+    private List<String> ofCluster() {
+        List<String> now = cluster.get();
+        if (!now.isEmpty()) {
+            lastOfCluster = now;
+        }
+        return lastOfCluster;
+    }
+}

@@ -1,0 +1,2 @@
+/** Who may do what: tokens, and the files that hold them. */
+package io.tidemark.node.access;
