@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one machine's part of a benchmark on separate machines, in the foreground: see docs/performance/scale.md.
-# Usage: machines.sh --log HOST:PORT --stores LIST [--uploads LIST] [--servers LIST] [--workers LIST] PART
+# Usage: machines.sh --stores LIST [--log HOST:PORT] [--uploads LIST] [--servers LIST] [--workers LIST] PART
 # where a LIST is HOST:PORT,... and PART is one of
 #   touch                          fills the free memory once, which a fresh virtual machine does seven times slower
 #   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
@@ -30,7 +30,8 @@ place() { echo "s3://$(bucket "$1")/$2?endpoint=http://$1"; }
 
 # The layout of a cluster is fixed, so a fresh one on the same stores needs another prefix.
 prefix=${CLUSTER_PREFIX:-tidemark}
-node=(--store "$(place "${stores[0]}" "$prefix")" --log-store "$(place "${log:?Give --log}" "$prefix")")
+node=(--store "$(place "${stores[0]}" "$prefix")")
+[[ -z ${log:-} ]] || node+=(--log-store "$(place "$log" "$prefix")")
 bench=()
 for store in "${stores[@]}"; do
   [[ $store == "${stores[0]}" ]] || node+=(--data-store "$(place "$store" "$prefix")")
