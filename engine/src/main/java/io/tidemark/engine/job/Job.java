@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tasks and records under one pin. The first failure of any of them ends the job, and so does the loss of the pin or of
@@ -68,7 +69,12 @@ public final class Job implements AutoCloseable {
     }
 
     public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group) {
-        CompletableFuture<Result> result = term.board().submit(task, group);
+        return run(task, group, null);
+    }
+
+    /** @param worker the only one that may run it, or null for any */
+    public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group, @Nullable String worker) {
+        CompletableFuture<Result> result = term.board().submit(snapshot.id(), task, group, worker);
         synchronized (tasks) {
             tasks.add(result);
         }

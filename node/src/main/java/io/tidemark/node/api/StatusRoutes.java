@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The status page, and the routes that exist for it. Its files hold no data, so they need no token. */
 record StatusRoutes(Server server, HttpTransport transport, Scheduler scheduler, CommitLatencies latencies) {
@@ -74,7 +75,8 @@ record StatusRoutes(Server server, HttpTransport transport, Scheduler scheduler,
                         .put("url", url)
                         .put("up", transport.healthy(url, PROBE_TIMEOUT))));
         Map<String, String> setAside = server.board().setAside();
-        server.board().workers().stream()
+        Stream.concat(server.board().workers().stream(), setAside.keySet().stream())
+                .distinct()
                 .sorted()
                 .forEach(name -> nodes.add(Json.object()
                         .put("name", name)

@@ -4,6 +4,8 @@ import io.tidemark.engine.pace.Pace;
 import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,9 @@ final class Seat {
     record Lease(Ticket ticket, long startNanos) {}
 
     final Map<Long, Lease> leases = new LinkedHashMap<>();
+    /** The tasks that only this worker may run, until they are leased. */
+    final Deque<Ticket> reserved = new ArrayDeque<>();
+
     final String worker;
     final Standing standing;
     long sequence = -1;
@@ -85,6 +90,18 @@ final class Seat {
     boolean needsTelling(Duration standstill, long nowNanos) {
         long toldNanos = Math.max(0, toldToStandUntilNanos - nowNanos);
         return standstill.isZero() ? toldNanos > 0 : standstill.toNanos() > 2 * toldNanos;
+    }
+
+    /** The first of its own tasks for which it has room. */
+    @Nullable
+    Ticket takeReserved() {
+        reserved.removeIf(ticket -> ticket.result.isDone());
+        Ticket next = reserved.stream()
+                .filter(ticket -> hasRoom(ticket.group.lane))
+                .findFirst()
+                .orElse(null);
+        reserved.remove(next);
+        return next;
     }
 
     boolean runs(Ticket ticket) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
@@ -12,9 +13,8 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +41,9 @@ public final class TaskBoard {
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
     private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private static final Result WORKER_GONE =
+            Result.of(new Failure(ErrorCode.UNAVAILABLE, "The task's worker has left, or is set aside", null));
+
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MAX_COPIES = 3;
 
@@ -60,8 +63,7 @@ public final class TaskBoard {
     }
 
     private final Scheduler scheduler;
-    private final Map<Lane, Deque<Ticket>> queues = new TreeMap<>();
-    private final int[] running = new int[Lane.values().length];
+    private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final Governor governor;
     private final WritesInFlight writes;
@@ -79,18 +81,29 @@ public final class TaskBoard {
         this.nextLeaseId = scheduler.random().nextLong();
     }
 
-    /** Cancelling the future withdraws the task. */
+    /** For a task of no table's job. */
     public CompletableFuture<Result> submit(Task<?> task, TaskGroup group) {
-        Ticket ticket = new Ticket(group, task);
-        synchronized (this) {
-            group.submitted++;
-            ticket.queued = true;
-            if (group.brief) {
-                queue(group.lane).addFirst(ticket);
-            } else {
-                queue(group.lane).addLast(ticket);
-            }
+        return submit("", task, group, null);
+    }
+
+    /**
+     * Cancelling the future withdraws the task.
+     *
+     * @param worker the only one of the {@link #workers} that may run it. The task is then never copied or repeated,
+     *     and its result is {@code unavailable} if that worker leaves, or is set aside before it begins.
+     */
+    public synchronized CompletableFuture<Result> submit(
+            String tableId, Task<?> task, TaskGroup group, @Nullable String worker) {
+        Ticket ticket = new Ticket(tableId, group, task, worker != null);
+        group.submitted++;
+        if (worker == null) {
+            queue(group.lane).add(ticket, group.brief);
             dispatch(Share.FAIR);
+        } else if (seats.get(worker) instanceof Seat seat && !seat.standing.isAside(scheduler.nanoTime())) {
+            seat.reserved.add(ticket);
+            fill(seat, Share.FAIR);
+        } else {
+            ticket.result.complete(WORKER_GONE);
         }
         return ticket.result;
     }
@@ -161,7 +174,7 @@ public final class TaskBoard {
                 seat.standing.didTask();
                 ticket.group.doneBy.add(seat.worker);
                 ticket.attempts.blame(seat, now);
-            } else if (!ticket.result.isDone()) {
+            } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
                 if (verdict.isEmpty()) {
@@ -187,27 +200,37 @@ public final class TaskBoard {
     }
 
     /** Forgets silent workers and queues another copy of slow tasks. */
-    public synchronized void review() {
+    public void review() {
+        List<Ticket> stranded = new ArrayList<>();
+        review(stranded);
+        stranded.forEach(ticket -> ticket.result.complete(WORKER_GONE));
+    }
+
+    private synchronized void review(List<Ticket> stranded) {
         long now = scheduler.nanoTime();
         for (Seat seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
             }
+            if (now - seat.heardNanos > SILENCE_NANOS || seat.standing.isAside(now)) {
+                stranded.addAll(seat.reserved);
+                seat.reserved.clear();
+            }
             for (Seat.Lease lease : seat.leases.values()) {
                 Ticket ticket = lease.ticket();
                 if (ticket.running < MAX_COPIES
                         && !ticket.queued
+                        && !ticket.bound
                         && seats.size() > 1
                         && ticket.group.slow(now - ticket.waitedSinceNanos)) {
-                    ticket.queued = true;
-                    queue(ticket.group.lane).addLast(ticket);
+                    queue(ticket.group.lane).add(ticket, false);
                 }
             }
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
 
-        if (!queue(Lane.BUILD).isEmpty()) {
+        if (queued(Lane.BUILD) > 0) {
             reservedUntilNanos = now + RESERVATION_NANOS;
         }
         governor.setInGaps(worksInGaps(now));
@@ -218,8 +241,12 @@ public final class TaskBoard {
         announcePace();
     }
 
+    /** Those that are polling, and not {@linkplain #setAside set aside}. */
     public synchronized List<String> workers() {
-        return List.copyOf(seats.keySet());
+        return seats.values().stream()
+                .filter(seat -> !seat.standing.isAside(scheduler.nanoTime()))
+                .map(seat -> seat.worker)
+                .toList();
     }
 
     /** The workers that are set aside, each with the reason. */
@@ -280,19 +307,19 @@ public final class TaskBoard {
     }
 
     public synchronized int queued(Lane lane) {
-        return queue(lane).size();
+        return queue(lane).waiting();
     }
 
     public synchronized int running(Lane lane) {
-        return running[lane.ordinal()];
+        return queue(lane).running();
     }
 
-    private Deque<Ticket> queue(Lane lane) {
-        return queues.computeIfAbsent(lane, unused -> new ArrayDeque<>());
+    private LaneQueue queue(Lane lane) {
+        return queues.computeIfAbsent(lane, _ -> new LaneQueue());
     }
 
-    private void count(Lane lane, int change) {
-        running[lane.ordinal()] += change;
+    private void count(Ticket ticket, int change) {
+        queue(ticket.group.lane).count(ticket, change);
         governor.running(running(Lane.UPKEEP), running(Lane.BUILD), scheduler.nanoTime());
     }
 
@@ -336,16 +363,16 @@ public final class TaskBoard {
 
     private Ticket release(Seat seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
-        ticket.running--;
-        count(ticket.group.lane, -1);
+        count(ticket, -1);
         return ticket;
     }
 
     private Ticket giveUp(Seat seat, long leaseId) {
         Ticket ticket = release(seat, leaseId);
-        if (ticket.running == 0 && !ticket.queued) {
-            ticket.queued = true;
-            queue(ticket.group.lane).addFirst(ticket);
+        if (ticket.bound) {
+            seat.reserved.addFirst(ticket);
+        } else if (ticket.running == 0 && !ticket.queued) {
+            queue(ticket.group.lane).add(ticket, true);
         }
         return ticket;
     }
@@ -353,7 +380,7 @@ public final class TaskBoard {
     /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
     private void dispatch(Share share) {
         for (Seat seat : seats.values()) {
-            if (queues.values().stream().allMatch(Deque::isEmpty)) {
+            if (queues.values().stream().allMatch(queue -> queue.waiting() == 0)) {
                 return;
             }
             fill(seat, share);
@@ -368,9 +395,8 @@ public final class TaskBoard {
         }
         Map<Long, Ticket> given = new LinkedHashMap<>();
         for (Ticket ticket = next(seat, share); ticket != null; ticket = next(seat, share)) {
-            ticket.running++;
             ticket.waitedSinceNanos = now;
-            count(ticket.group.lane, 1);
+            count(ticket, 1);
             seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);
         }
@@ -405,26 +431,27 @@ public final class TaskBoard {
     }
 
     private @Nullable Ticket next(Seat seat, Share share) {
+        if (seat.takeReserved() instanceof Ticket reserved) {
+            return reserved;
+        }
         boolean upkeepIsOwed =
                 running(Lane.UPKEEP) * 10 < (running(Lane.UPKEEP) + running(Lane.BUILD)) * upkeepTenths();
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
-            if (queue(lane).isEmpty() || running(lane) >= allowedTasks(lane) || !seat.hasRoom(lane)) {
+            if (queued(lane) == 0 || running(lane) >= allowedTasks(lane) || !seat.hasRoom(lane)) {
                 continue;
             }
             if (lane == Lane.BUILD && share == Share.FAIR && hasItsShare(seat)) {
                 continue;
             }
-            for (Iterator<Ticket> waiting = queue(lane).iterator(); waiting.hasNext(); ) {
-                Ticket ticket = waiting.next();
-                if (ticket.result.isDone()) {
-                    waiting.remove();
-                } else if (!seat.runs(ticket) && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime())) {
-                    waiting.remove();
-                    ticket.queued = false;
-                    return ticket;
-                }
+            Ticket ticket = queue(lane)
+                    .take(
+                            _ -> true,
+                            next -> !seat.runs(next)
+                                    && next.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
+            if (ticket != null) {
+                return ticket;
             }
         }
         return null;

@@ -6,7 +6,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** A task from its submission until its first completion. Guarded by the board. */
 final class Ticket {
+    final String table;
     final TaskGroup group;
+    /** Whether it waits in the queue of one worker, and runs nowhere else. */
+    final boolean bound;
     // Encoded only when leased: the tasks of a round share their long list of commits.
     final Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -17,7 +20,9 @@ final class Ticket {
     final Attempts attempts = new Attempts();
     boolean queued;
 
-    Ticket(TaskGroup group, Task<?> task) {
+    Ticket(String table, TaskGroup group, Task<?> task, boolean bound) {
+        this.table = table;
+        this.bound = bound;
         this.group = group;
         this.task = task;
     }

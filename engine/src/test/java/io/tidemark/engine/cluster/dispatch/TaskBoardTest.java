@@ -65,6 +65,38 @@ class TaskBoardTest {
     }
 
     @Test
+    void oneTablesBacklogDoesNotHoldUpAnothers() {
+        TaskGroup group = new TaskGroup(Lane.BUILD);
+        IntStream.range(0, 100).forEach(_ -> board.submit("busy", TASK, group, null));
+        List<CompletableFuture<Result>> others = IntStream.range(0, 5)
+                .mapToObj(_ -> board.submit("other", TASK, group, null))
+                .toList();
+
+        finish("worker", poll("worker"));
+
+        assertThat(others).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aTaskForOneWorkerRunsOnlyThereAndFailsWhenItLeaves() {
+        poll("chosen");
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        CompletableFuture<Result> done = board.submit("t", TASK, group, "chosen");
+        assertThat(poll("other")).isEmpty();
+        finish("chosen", poll("chosen"));
+        CompletableFuture<Result> running = board.submit("t", TASK, group, "chosen");
+        assertThat(poll("chosen")).hasSize(1);
+        CompletableFuture<Result> waiting = board.submit("t", TASK, group, "chosen");
+
+        pass(Duration.ofSeconds(5));
+
+        assertThat(poll("other")).isEmpty();
+        assertThat(done.join().failure()).isNull();
+        assertThat(List.of(running, waiting, board.submit("t", TASK, group, "chosen")))
+                .allMatch(result -> result.isDone() && result.join().failure() != null);
+    }
+
+    @Test
     void briefTasksGoAheadOfALongRound() {
         submit(Lane.UPKEEP, 30);
         CompletableFuture<Result> brief = board.submit(TASK, new TaskGroup(Lane.UPKEEP, true));
