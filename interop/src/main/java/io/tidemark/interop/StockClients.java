@@ -2,12 +2,14 @@ package io.tidemark.interop;
 
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.CatalogProperties;
@@ -34,10 +36,14 @@ public final class StockClients {
 
     /** Writes a data file where the table wants it. It is not committed. */
     public static org.apache.iceberg.DataFile writeFile(Table table, Iterable<Object[]> rows) {
+        return writeFile(table, IcebergSchemas.columnsOf(table.schema()), rows);
+    }
+
+    public static org.apache.iceberg.DataFile writeFile(Table table, List<Column> columns, Iterable<Object[]> rows) {
         String path = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
         try (OutputStream out =
                 new BufferedOutputStream(table.io().newOutputFile(path).create())) {
-            ParquetWriter writer = new ParquetWriter(IcebergSchemas.columnsOf(table.schema()), out);
+            ParquetWriter writer = new ParquetWriter(columns, out);
             rows.forEach(writer::write);
             ParquetSource written = writer.finish(path);
             return DataFiles.builder(table.spec())

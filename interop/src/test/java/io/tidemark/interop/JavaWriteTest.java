@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.node.http.Lane;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,12 +35,15 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateRequirements;
@@ -198,6 +204,51 @@ class JavaWriteTest {
                     .commit();
         }
         assertThat(cluster.scan("stream")).containsExactly(List.of("1", "1"), List.of("1", "2"));
+    }
+
+    @Test
+    void anInsertAsTrinoMakesItIsRebasedAndMayBringStatistics() {
+        Table table = create("trino", Map.of());
+        TableOperations operations = ((HasTableOperations) table).operations();
+        Transaction insert = table.newTransaction();
+        insert.newAppend()
+                .appendFile(file(table, 1, "trino"))
+                .set("trino_query_id", "20270106_1")
+                .set("trino_user", "analyst")
+                .commit();
+        long snapshot = insert.table().currentSnapshot().snapshotId();
+        StatisticsFile statistics =
+                new GenericStatisticsFile(snapshot, table.location() + "/metadata/1.stats", 1, 1, List.of());
+        insert.updateStatistics().setStatistics(statistics).commit();
+        TableMetadata base = operations.current();
+        table.newAppend().appendFile(file(table, 2, "other")).commit();
+        operations.commit(base, ((BaseTransaction) insert).currentMetadata());
+        table.updateStatistics().setStatistics(statistics).commit();
+        assertThat(cluster.scan("trino")).hasSize(2);
+    }
+
+    @Test
+    void anAppendIsConfirmedThoughItsManifestsCannotBeWritten() throws Exception {
+        Table table = create("confirmed", Map.of());
+        String request = appendRequest(table, file(table, 1, "a"));
+        String id = table.uuid().toString().replace("-", "");
+        Path store =
+                Path.of(table.location().replace("file://", "")).getParent().getParent();
+        Path manifests = store.resolve(new TablePaths(id).iceberg());
+        if (Files.exists(manifests)) {
+            Files.move(manifests, folder.resolve("moved"));
+        }
+        Files.createDirectories(manifests.getParent());
+        Files.createFile(manifests);
+        for (int server = 0; server < 2; server++) {
+            HttpResponse<String> reply = post(server, "confirmed", request);
+            assertThat(reply.statusCode()).isEqualTo(200);
+            assertThat(TableMetadataParser.fromJson(Json.parse(reply.body()).get("metadata"))
+                            .currentSnapshot()
+                            .manifestListLocation())
+                    .contains("is-committed");
+        }
+        assertThat(cluster.scan("confirmed")).hasSize(1);
     }
 
     @Test

@@ -109,6 +109,20 @@ class SparkTest {
     }
 
     @Test
+    void appendsToColumnsWhoseNamesItEscapes() {
+        spark.sql(
+                "CREATE TABLE default.odd (`order id` int, `unit-price` int, at struct<`1st`: int>) TBLPROPERTIES ('tidemark.key' = 'order id')");
+        spark.sql("INSERT INTO default.odd VALUES (1, 5, named_struct('1st', 7))");
+        spark.sql("INSERT INTO default.odd VALUES (1, 6, named_struct('1st', 8))");
+        for (int compactions = 0; compactions < 2; compactions++) {
+            assertThat(cluster.scan("odd")).map(row -> row.get(1)).containsExactly("6");
+            spark.sql("REFRESH TABLE default.odd");
+            assertRows("SELECT `unit-price`, at.`1st` FROM default.odd", List.of(List.of("6", "8")));
+            cluster.client.table("odd").compact();
+        }
+    }
+
+    @Test
     void createsAsSelectAndAddsColumns() {
         spark.sql(
                 "CREATE TABLE default.made AS SELECT id, named_struct('a', id, 'b', array('x')) AS nested, date '2027-01-05' AS day, timestamp '2027-01-05 10:00:00' + make_interval(0, 0, 0, 0, 0, 0, id) AS at, cast(id / 4 AS decimal(9, 2)) AS price FROM range(10)");

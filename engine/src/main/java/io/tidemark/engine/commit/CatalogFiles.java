@@ -2,12 +2,14 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,14 +20,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableId the table that they were inspected for
  * @param deleted rows that an imported table had deleted already
+ * @param partsAfter how many of the commit's last parts go after the files. None of them is empty.
  */
 public record CatalogFiles(
         String tableId,
         List<ParquetSource> sources,
         @Nullable Deleted deleted,
-        SnapshotTerms terms) {
+        SnapshotTerms terms,
+        int partsAfter) {
+    public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
+        this(tableId, sources, deleted, terms, 0);
+    }
+
     /** @param vectors by place in {@code sources}, all in objects of the upload */
     public record Deleted(UploadName upload, Map<Integer, VectorRef> vectors) {}
+
+    /** Takes the commit's parts followed by these files. */
+    void putInOrder(List<Part> parts) {
+        Collections.rotate(parts.subList(parts.size() - sources.size() - partsAfter, parts.size()), -partsAfter);
+    }
 
     /** Returns the files' locations, if the table may read them. */
     List<String> checkedLocations(String id, ImportPolicy imports) {

@@ -127,6 +127,9 @@ final class CommitLoader {
                 sources,
                 PARALLEL_READS / 4,
                 source -> new Part(source, needsKeys ? storeKeys(source) : null, Map.of())));
+        if (catalog != null) {
+            catalog.putInOrder(parts);
+        }
         List<IndexSpec> closing = leader.indexes().closing();
         boolean quickToIndex = parts.stream()
                         .map(Part::data)

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.iceberg.DataOperations;
 
 /** Makes the metadata of a table, with manifests for the snapshots that it lists. */
 public final class TableLoader {
@@ -127,6 +128,23 @@ public final class TableLoader {
                         snapshot ->
                                 Map.entry(snapshot.instant(), list.apply(new SnapshotFiles(context, table, snapshot))))
                 .forEach(written -> into.put(written.getKey(), written.getValue()));
+    }
+
+    /** Confirms a client's snapshot with no use of the store. The client can read nothing by it until it loads the table. */
+    public Loaded receipt(TableHeader header, org.apache.iceberg.Snapshot snapshot) {
+        String missing = IcebergPaths.of(
+                context.store(),
+                new TablePaths(header.id()).iceberg() + snapshot.snapshotId() + "-is-committed--load-the-table-again");
+        Map<String, String> summary = new HashMap<>(snapshot.summary());
+        summary.put("operation", DataOperations.APPEND);
+        MetadataJson.Listed only = new MetadataJson.Listed(
+                snapshot.snapshotId(),
+                snapshot.parentId(),
+                snapshot.sequenceNumber(),
+                snapshot.timestampMillis(),
+                summary,
+                missing + ".avro");
+        return new Loaded(missing + ".metadata.json", metadata(header, snapshot.timestampMillis(), List.of(only)));
     }
 
     /** Also serves a table that does not exist yet. */

@@ -27,15 +27,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The Iceberg REST catalog protocol, for any HTTP server to mount. */
 public final class IcebergCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(IcebergCatalog.class);
 
     private static final Pattern PATH =
             Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
@@ -210,8 +214,16 @@ public final class IcebergCatalog {
     }
 
     private Reply commit(Call call) {
-        committer.commit(call.table(), call.json(), call.caller);
-        return loadAfterChange(call.table(), call);
+        Optional<TableCommitter.Appended> appended = committer.commit(call.table(), call.json(), call.caller);
+        try {
+            return loadAfterChange(call.table(), call);
+        } catch (RuntimeException e) {
+            // An error would leave the client in doubt, and a job that then starts over would append its rows again.
+            TableCommitter.Appended done = appended.orElseThrow(() -> e);
+            LOG.warn("Confirming an append to table '{}', which cannot be loaded", call.table(), e);
+            TableLoader.Loaded receipt = loader.receipt(done.table(), done.snapshot());
+            return loaded(receipt.metadata(), receipt.location(), call.client);
+        }
     }
 
     private Reply dropTable(Call call) {

@@ -2,12 +2,14 @@ package io.tidemark.iceberg.write;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.store.ImportPolicy;
@@ -17,29 +19,35 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.jspecify.annotations.Nullable;
 
-/** A client's appends to the main branch, which become one commit on whatever the table holds by then. */
+/** A client's appends to the main branch, or its upserts and deletes by key, which become one commit on whatever the table holds by then. */
 final class Append {
+    static final String ONLY_APPENDS =
+            "Iceberg clients can only append, or upsert and delete by the table's key as Flink does. `tidemark delete` deletes too";
+
     /** Lower ids could be taken for instants. Clients draw theirs from 63 random bits. */
     private static final long LOWEST_SNAPSHOT_ID = 1L << 32;
 
     private static final int PARALLEL_READS = 16;
+    private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
 
     private final List<org.apache.iceberg.Snapshot> snapshots;
     private final AppendSummary summary;
 
     Append(List<org.apache.iceberg.Snapshot> snapshots) {
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
-            if (!DataOperations.APPEND.equals(snapshot.operation())) {
-                throw Updates.refuse(
-                        "commit a snapshot with the operation '" + snapshot.operation() + "'",
-                        "Iceberg clients can only append. On a table with a key an append upserts, and `tidemark delete` deletes");
+            if (!DataOperations.APPEND.equals(snapshot.operation())
+                    && (snapshots.size() > 1 || !WITH_DELETES.contains(snapshot.operation()))) {
+                throw refuseOperation(snapshot);
             }
             if (snapshot.snapshotId() < LOWEST_SNAPSHOT_ID || snapshot.manifestListLocation() == null) {
                 throw Updates.refuse(
@@ -51,15 +59,22 @@ final class Append {
         this.summary = AppendSummary.of(snapshots);
     }
 
+    static TidemarkException refuseOperation(org.apache.iceberg.Snapshot snapshot) {
+        return Updates.refuse("commit a snapshot with the operation '" + snapshot.operation() + "'", ONLY_APPENDS);
+    }
+
+    org.apache.iceberg.Snapshot last() {
+        return snapshots.getLast();
+    }
+
     boolean committedIn(TableState state) {
         return state.ledger()
                 .judge(new Ledger.Claim(requestId(), List.of(), List.of()))
                 .isPresent();
     }
 
-    /** The instant after which the writer accepts no other commit, or null if its requirement can be waived. */
-    @Nullable
-    Long unchangedSince(TableState state, List<UpdateRequirement> requirements) {
+    /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
+    SnapshotTerms terms(TableState state, List<UpdateRequirement> requirements) {
         Long parent = snapshots.getFirst().parentId();
         for (UpdateRequirement requirement : requirements) {
             if (requirement instanceof AssertRefSnapshotID ref && !Objects.equals(ref.snapshotId(), parent)) {
@@ -68,9 +83,33 @@ final class Append {
                         "an append continues from the current one");
             }
         }
-        if (summary.blind() && !"false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS))) {
-            return null;
-        }
+        // Deletes of an unknown writer may rest on rows that it has read.
+        boolean rebased = (summary.job().isPresent() || (summary.blind() && onlyAppends()))
+                && !"false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
+        return terms(
+                rebased ? null : instantOf(parent, state),
+                summary.job().isPresent() ? instantOf(parent, state) : Long.MAX_VALUE);
+    }
+
+    SnapshotTerms termsInNewTable() {
+        return terms(null, Long.MAX_VALUE);
+    }
+
+    private SnapshotTerms terms(@Nullable Long unchangedSince, long ownUnchangedSince) {
+        return new SnapshotTerms(
+                last().snapshotId(),
+                summary.notes(),
+                unchangedSince,
+                summary.writer()
+                        .map(name -> new SnapshotTerms.Writer(name, ownUnchangedSince))
+                        .orElse(null));
+    }
+
+    private boolean onlyAppends() {
+        return DataOperations.APPEND.equals(last().operation());
+    }
+
+    private static long instantOf(@Nullable Long parent, TableState state) {
         // An expired parent has later snapshots, and so fails as the first instant would.
         return state.snapshots().descendingMap().values().stream()
                 .filter(snapshot -> Objects.equals(snapshot.id(), parent))
@@ -80,22 +119,39 @@ final class Append {
     }
 
     ClientFiles files(ObjectStore store, ImportPolicy policy, TableHeader table) {
+        return asInput(() ->
+                Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots)));
+    }
+
+    Commit toCommit(NodeContext context, TableSpec table, ClientFiles files, SnapshotTerms terms) {
+        if (!files.deletes().isEmpty() && !table.schema().keyed()) {
+            throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
+        }
+        ParquetFiles parquet = context.parquet();
+        List<ParquetSource> sources = context.scheduler()
+                .map(
+                        files.data(),
+                        PARALLEL_READS,
+                        file -> parquet.inspect(
+                                file, table.schema(), EscapedNames.bindingOf(file, table.schema(), parquet)));
+        KeyDeletes deletes = new KeyDeletes(context, table, files);
+        List<String> after = asInput(() -> deletes.after(sources));
+        List<String> parts =
+                Stream.concat(asInput(deletes::before).stream(), after.stream()).toList();
+        return new Commit(
+                requestId(), parts, List.of(), true, new CatalogFiles(table.id(), sources, null, terms, after.size()));
+    }
+
+    /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */
+    private static <T> T asInput(Supplier<T> read) {
         try {
-            return Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots));
+            return read.get();
         } catch (DamagedObjectException e) {
             throw ErrorCode.INVALID.error(e.getMessage(), e);
         }
     }
 
-    Commit toCommit(NodeContext context, TableHeader table, ClientFiles files, @Nullable Long unchangedSince) {
-        ParquetFiles parquet = context.parquet();
-        List<ParquetSource> sources =
-                context.scheduler().map(files.data(), PARALLEL_READS, file -> parquet.inspect(file, table.schema()));
-        SnapshotTerms terms = new SnapshotTerms(snapshots.getLast().snapshotId(), summary.notes(), unchangedSince);
-        return Commit.of(requestId(), new CatalogFiles(table.id(), sources, null, terms), true);
-    }
-
     private String requestId() {
-        return summary.requestId(snapshots.getLast().snapshotId());
+        return summary.requestId(last().snapshotId());
     }
 }

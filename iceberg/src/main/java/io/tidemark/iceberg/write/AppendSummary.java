@@ -2,6 +2,7 @@ package io.tidemark.iceberg.write;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -13,11 +14,14 @@ import java.util.regex.Pattern;
  * @param notes the entries that the writer added to Iceberg's own
  */
 record AppendSummary(Map<String, String> notes) {
-    private static final Pattern ROUTINE = Pattern.compile(
-            "(added|total|manifests)-.*|changed-partition-count|entries-processed"
-                    + "|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version|app-(id|name)|spark\\.app\\..*");
+    private static final Pattern ROUTINE = Pattern.compile("(added|total|manifests)-.*|changed-partition-count"
+            + "|entries-processed|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version"
+            + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)");
     private static final String QUERY = "spark.sql.streaming.queryId";
     private static final String EPOCH = "spark.sql.streaming.epochId";
+    private static final String FLINK_JOB = "flink.job-id";
+    private static final String FLINK_OPERATOR = "flink.operator-id";
+    private static final Pattern CONNECT_OFFSETS = Pattern.compile("kafka\\.connect\\.(control\\.)?offsets\\..*");
     private static final int MAX_CHARACTERS = 4_096;
 
     static AppendSummary of(List<org.apache.iceberg.Snapshot> snapshots) {
@@ -35,6 +39,27 @@ record AppendSummary(Map<String, String> notes) {
         return Set.of(QUERY, EPOCH).containsAll(notes.keySet());
     }
 
+    /** A job that is known to read no rows, and no notes but its own. */
+    Optional<String> job() {
+        if (notes.containsKey(FLINK_JOB)) {
+            return Optional.of("flink " + notes.get(FLINK_JOB) + " " + notes.getOrDefault(FLINK_OPERATOR, ""));
+        }
+        return notes.keySet().stream()
+                .filter(CONNECT_OFFSETS.asMatchPredicate())
+                .findFirst()
+                .map(name -> "connect " + name);
+    }
+
+    /** The name under which the table keeps the notes. Unknown writers are told apart by the names of theirs. */
+    Optional<String> writer() {
+        if (notes.isEmpty()) {
+            return Optional.empty();
+        }
+        return job().or(() -> Optional.of(
+                notes.containsKey(QUERY) ? "spark " + notes.get(QUERY) : "other " + String.join(" ", notes.keySet())));
+    }
+
+    /** Not Flink's job and checkpoint: a job with a fixed id that starts afresh counts its checkpoints from 1 again. */
     String requestId(long snapshotId) {
         return notes.containsKey(QUERY) && notes.containsKey(EPOCH)
                 ? "spark-" + notes.get(QUERY) + "-" + notes.get(EPOCH)

@@ -1,65 +1,108 @@
 package io.tidemark.iceberg.write;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
 
 /**
  * What a client's snapshots add, read from the manifests that it wrote.
  *
  * @param data the data files' locations, in order
  * @param metadata the client's manifests and lists, which nothing needs after the commit
+ * @param io reads the data and delete files, from the places that the table may
  */
-record ClientFiles(List<String> data, List<String> metadata) {
+record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> metadata, StoreFileIO io) {
+    private static final Map<Integer, PartitionSpec> UNPARTITIONED = Map.of(0, PartitionSpec.unpartitioned());
+
     static ClientFiles read(
             ObjectStore store, ImportPolicy policy, TablePaths paths, List<org.apache.iceberg.Snapshot> snapshots) {
-        String metadataFolder = paths.incoming() + "metadata/";
-        UnaryOperator<String> ownMetadata = path -> IcebergPaths.keyOf(store, metadataFolder, path)
-                .orElseThrow(() -> Updates.refuse("read " + path, "it is not in the table's metadata folder"));
-        StoreFileIO io = new StoreFileIO(store, ownMetadata);
-        List<String> data = new ArrayList<>();
-        List<String> metadata = new ArrayList<>();
+        StoreFileIO metadataIo = new StoreFileIO(
+                store,
+                path -> IcebergPaths.keyOf(store, paths.incoming() + "metadata/", path)
+                        .orElseThrow(() -> Updates.refuse("read " + path, "it is not in the table's metadata folder")));
+        StoreFileIO dataIo = new StoreFileIO(
+                store,
+                path -> IcebergPaths.keyOf(store, paths.incoming(), path)
+                        .orElseGet(() -> policy.check(IcebergPaths.toUri(path))));
+        ClientFiles files = new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
-            metadata.add(io.locate(snapshot.manifestListLocation()));
-            for (ManifestFile manifest : snapshot.allManifests(io)) {
+            files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
+            for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
                 if (Objects.equals(manifest.snapshotId(), snapshot.snapshotId())) {
-                    checkOnlyAdds(manifest);
-                    metadata.add(io.locate(manifest.path()));
+                    files.add(manifest, metadataIo);
                 }
             }
-            for (org.apache.iceberg.DataFile file : added(snapshot, io)) {
-                checkReadable(file);
-                data.add(IcebergPaths.keyOf(store, paths.incoming(), file.location())
-                        .orElseGet(() -> policy.check(IcebergPaths.toUri(file.location()))));
+            if (DataOperations.APPEND.equals(snapshot.operation()) != files.deletes.isEmpty()) {
+                throw Append.refuseOperation(snapshot);
             }
         }
-        return new ClientFiles(data, metadata);
+        return files;
     }
 
-    @SuppressWarnings("deprecation") // Its successor needs a whole Table.
-    private static Iterable<org.apache.iceberg.DataFile> added(org.apache.iceberg.Snapshot snapshot, FileIO io) {
-        return snapshot.addedDataFiles(io);
-    }
-
-    private static void checkOnlyAdds(ManifestFile manifest) {
-        if (manifest.hasDeletedFiles() || (manifest.content() == ManifestContent.DELETES && manifest.hasAddedFiles())) {
-            throw Updates.refuse("take " + manifest.path() + " as an append", "it removes files or adds deletes");
+    /** Empty if the table may not read the path. */
+    Optional<String> locationOf(String path) {
+        try {
+            return Optional.of(io.locate(path));
+        } catch (TidemarkException elsewhere) {
+            return Optional.empty();
         }
     }
 
-    private static void checkReadable(org.apache.iceberg.DataFile file) {
-        if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null || file.specId() != 0) {
-            throw Updates.refuse("append " + file.location(), "data files must be plain Parquet, with no partition");
+    private void add(ManifestFile manifest, StoreFileIO metadataIo) {
+        if (manifest.hasDeletedFiles()) {
+            throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
+        }
+        if (manifest.partitionSpecId() != 0) {
+            throw Updates.refuse("take " + manifest.path(), "its files must have no partition");
+        }
+        metadata.add(metadataIo.locate(manifest.path()));
+        if (manifest.content() == ManifestContent.DATA) {
+            added(manifest, ManifestFiles.read(manifest, metadataIo, UNPARTITIONED))
+                    .forEach(file -> data.add(io.locate(file.location())));
+        } else {
+            deletes.addAll(added(manifest, ManifestFiles.readDeleteManifest(manifest, metadataIo, UNPARTITIONED)));
+        }
+    }
+
+    private static <F extends ContentFile<F>> List<F> added(ManifestFile manifest, ManifestReader<F> reader) {
+        List<F> added = new ArrayList<>();
+        try (reader) {
+            for (F file : reader) {
+                // A client may have merged earlier manifests into its own. Their files keep their older numbers.
+                if (!manifest.hasExistingFiles()
+                        || Objects.equals(file.fileSequenceNumber(), manifest.sequenceNumber())) {
+                    checkReadable(file);
+                    added.add(file);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return added;
+    }
+
+    private static void checkReadable(ContentFile<?> file) {
+        if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
+            throw Updates.refuse("take " + file.location(), "files must be plain Parquet");
         }
     }
 }

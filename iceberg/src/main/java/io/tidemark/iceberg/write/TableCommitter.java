@@ -9,6 +9,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
@@ -16,12 +17,14 @@ import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,15 +74,23 @@ public final class TableCommitter {
                         request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
     }
 
-    public void commit(String table, JsonNode body, Caller caller) {
+    /** @param snapshot as the client sent it */
+    public record Appended(TableHeader table, org.apache.iceberg.Snapshot snapshot) {}
+
+    /** Returns the append that is now in the table, if the commit had one. */
+    public Optional<Appended> commit(String table, JsonNode body, Caller caller) {
         UpdateTableRequest request = Json.read("commit", () -> UpdateTableRequestParser.fromJson(body));
         Updates updates = new Updates(request.updates());
         try {
+            TableHeader header;
             if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
-                createStaged(table, updates, caller);
+                header = createStaged(table, updates, caller);
             } else {
-                update(server.table(table), updates, request.requirements(), caller);
+                TableState state = server.table(table);
+                update(state, updates, request.requirements(), caller);
+                header = state.header();
             }
+            return updates.snapshots.reversed().stream().findFirst().map(last -> new Appended(header, last));
         } catch (TidemarkException e) {
             // These leave the outcome unknown, which every client understands from a 500.
             throw e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.UNAVAILABLE
@@ -89,7 +100,7 @@ public final class TableCommitter {
     }
 
     /** The table appears with its first rows, or not at all. */
-    private void createStaged(String name, Updates updates, Caller caller) {
+    private TableHeader createStaged(String name, Updates updates, Caller caller) {
         String id = Objects.requireNonNullElse(updates.uuid, "").replace("-", "");
         if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
             throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
@@ -111,9 +122,15 @@ public final class TableCommitter {
                     }
                     Append append = new Append(updates.snapshots);
                     ClientFiles files = append.files(context.store(), policy, header);
-                    server.createTable(vacancy, header, List.of(append.toCommit(context, header, files, null)));
+                    if (!files.deletes().isEmpty()) {
+                        throw Append.refuseOperation(append.last());
+                    }
+                    TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
+                    server.createTable(
+                            vacancy, header, List.of(append.toCommit(context, empty, files, append.termsInNewTable())));
                     discard(files);
                 });
+        return header;
     }
 
     private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Caller caller) {
@@ -141,10 +158,10 @@ public final class TableCommitter {
         if (alters) {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
-        Long unchangedSince = append.unchangedSince(state, requirements);
+        SnapshotTerms terms = append.terms(state, requirements);
         unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.execute(state, append.toCommit(context, state.header(), files, unchangedSince), caller);
+            server.execute(state, append.toCommit(context, state.spec(), files, terms), caller);
             discard(files);
         });
     }

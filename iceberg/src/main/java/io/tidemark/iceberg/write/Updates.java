@@ -86,6 +86,11 @@ final class Updates {
             case MetadataUpdate.AddSortOrder add ->
                 checkUnsorted(wire(add).path("sort-order").path("fields").isEmpty());
             case MetadataUpdate.SetDefaultSortOrder order -> checkUnsorted(order.sortOrderId() <= 0);
+            // Trino adds statistics to every insert. They are hints, which a catalog need not keep.
+            case MetadataUpdate.SetStatistics _,
+                    MetadataUpdate.RemoveStatistics _,
+                    MetadataUpdate.SetPartitionStatistics _,
+                    MetadataUpdate.RemovePartitionStatistics _ -> {}
             default ->
                 throw refuse(
                         "apply the update " + wire(update).path("action"),

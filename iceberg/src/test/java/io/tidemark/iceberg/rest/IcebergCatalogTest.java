@@ -95,6 +95,29 @@ class IcebergCatalogTest {
         assertThat(reply.body()).asString().contains("Iceberg cannot describe", name);
     }
 
+    @Test
+    void aMistypedWarehouseIsRefused() {
+        Reply reply = get("/v1/config", Map.of("warehouse", "manifest"), "");
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).asString().contains("'manifest'", "manifests, streams, writers");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "Apache Iceberg 1.10.0, false", "Apache Iceberg 1.11.0, true", "PyIceberg 0.11.1, true"})
+    void onlyClientsThatCanPlanOnTheServerAreToldTo(String release, boolean told) {
+        post("/default/tables", "{'name': 't', " + SCHEMA + "}");
+        for (String path : List.of("/v1/config", "/v1/namespaces/default/tables/t")) {
+            Reply reply = get(path, Map.of(), release);
+            assertThat(reply.status()).isEqualTo(200);
+            assertThat(new String(reply.body(), StandardCharsets.UTF_8).contains("scan-planning"))
+                    .isEqualTo(told);
+        }
+    }
+
+    private Reply get(String path, Map<String, String> query, String release) {
+        return catalog.handle("GET", path, query, Map.of("x-client-version", release), new byte[0], Caller.PRESENT);
+    }
+
     private Reply post(String path, String json) {
         return catalog.handle(
                 "POST",

@@ -1,0 +1,144 @@
+package io.tidemark.iceberg.write;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.PositionDeletes;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Turns the delete files of a streaming writer's commit into parts of deleted keys. Such a writer deletes earlier commits'
+ * rows by their key, and this commit's by their position.
+ */
+final class KeyDeletes {
+    private static final int PARALLEL_FILES = 4;
+    private static final long MOST_HELD_BYTES = 64 << 20;
+    private static final int BYTES_BESIDE_A_KEY = 200;
+
+    @FunctionalInterface
+    private interface KeyVisitor {
+        void visit(ByteBuffer encoded, Object[] key, boolean deleted);
+    }
+
+    private final NodeContext context;
+    private final ParquetFiles parquet;
+    private final TableSpec table;
+    private final ClientFiles files;
+    private final List<Column> keyColumns;
+
+    private final Map<ByteBuffer, Object[]> endingDeleted = new HashMap<>();
+    private long heldBytes;
+
+    KeyDeletes(NodeContext context, TableSpec table, ClientFiles files) {
+        this.context = context;
+        this.parquet = context.parquet();
+        this.table = table;
+        this.files = files;
+        this.keyColumns = table.schema().keyColumns();
+    }
+
+    /** The parts that go before the data files: equality deletes spare the rows of their own commit. */
+    List<String> before() {
+        return context.scheduler().map(ofKind(FileContent.EQUALITY_DELETES), PARALLEL_FILES, file -> {
+            if (!Set.copyOf(file.equalityFieldIds())
+                    .equals(Set.copyOf(table.schema().key()))) {
+                throw Updates.refuse(
+                        "delete by other columns than the key's",
+                        "make the writer's equality fields "
+                                + keyColumns.stream().map(Column::name).toList());
+            }
+            ParquetSource keys = parquet.inspect(
+                    files.io().locate(file.location()), new Schema(keyColumns, List.of()), Binding.BY_FIELD_ID);
+            return write(parquet.open(keys).rows(keyColumns));
+        });
+    }
+
+    /**
+     * The part that goes after the data files, if any. A deleted row whose key comes again is superseded anyway, so it holds
+     * only the keys whose last row is deleted.
+     */
+    List<String> after(List<ParquetSource> data) {
+        Map<String, RoaringBitmap> positions = deletedPositions();
+        if (positions.isEmpty()) {
+            return List.of();
+        }
+        forEachKey(data, positions, this::follow);
+        if (endingDeleted.isEmpty()) {
+            return List.of();
+        }
+        forEachKey(data, positions, (encoded, _, deleted) -> {
+            if (!deleted && endingDeleted.containsKey(encoded)) {
+                throw Updates.refuse("delete a key's last row and keep an earlier one", "the last row of a key wins");
+            }
+        });
+        return List.of(write(endingDeleted.values().iterator()));
+    }
+
+    private void follow(ByteBuffer encoded, Object[] key, boolean deleted) {
+        long bytes = BYTES_BESIDE_A_KEY + 2L * encoded.remaining();
+        if (endingDeleted.remove(encoded) != null) {
+            heldBytes -= bytes;
+        }
+        if (deleted) {
+            endingDeleted.put(encoded, key);
+            heldBytes += bytes;
+        }
+        if (heldBytes > MOST_HELD_BYTES) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "Cannot take a commit that deletes so many of its own rows. Make checkpoints more often.");
+        }
+    }
+
+    private Map<String, RoaringBitmap> deletedPositions() {
+        Set<String> own = Set.copyOf(files.data());
+        Map<String, RoaringBitmap> positions = new HashMap<>();
+        for (DeleteFile file : ofKind(FileContent.POSITION_DELETES)) {
+            Json.read("delete file", () -> PositionDeletes.read(file, files.io(), parquet))
+                    .forEach((path, deleted) -> positions.merge(
+                            files.locationOf(path)
+                                    .filter(own::contains)
+                                    .orElseThrow(() -> Updates.refuse(
+                                            "delete an earlier commit's rows by position", Append.ONLY_APPENDS)),
+                            deleted,
+                            (first, second) -> RoaringBitmap.or(first, second)));
+        }
+        return positions;
+    }
+
+    private void forEachKey(List<ParquetSource> data, Map<String, RoaringBitmap> positions, KeyVisitor visitor) {
+        KeyEncoder encoder = new KeyEncoder(keyColumns);
+        for (ParquetSource file : data) {
+            RoaringBitmap deleted = positions.getOrDefault(file.location(), new RoaringBitmap());
+            Iterator<Object[]> keys = parquet.open(file).rows(keyColumns);
+            for (int position = 0; keys.hasNext(); position++) {
+                Object[] key = keys.next();
+                visitor.visit(ByteBuffer.wrap(encoder.encode(key)), key, deleted.contains(position));
+            }
+        }
+    }
+
+    private List<DeleteFile> ofKind(FileContent kind) {
+        return files.deletes().stream().filter(file -> file.content() == kind).toList();
+    }
+
+    private String write(Iterator<Object[]> keys) {
+        return new PartWriter(context.store(), context.scheduler()).write(table, PartKind.DELETES, keys);
+    }
+}
