@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record RiseScenario(
         Duration warmUp, Duration window, int leastCycles, int leastCommits, Duration longest, boolean listCommits) {
     private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
-    private static final int QUIET_BUILDS = 5;
+    private static final int QUIET_BUILDS = 3;
     private static final int KEY_CHECKS = 20;
 
     /**
@@ -38,11 +38,6 @@ public record RiseScenario(
             @Nullable CommitTrace trace) {}
 
     public Report run(Trial trial) {
-        List<IndexBuild.Result> quiet = new ArrayList<>();
-        while (quiet.size() < QUIET_BUILDS) {
-            quiet.add(new IndexBuild(trial, INDEXES, 0).awaitReady());
-            trial.dropAndClean(INDEXES);
-        }
         long origin = System.nanoTime();
         trial.startTraffic();
         trial.idle(warmUp);
@@ -61,6 +56,7 @@ public record RiseScenario(
             trial.dropAndClean(INDEXES);
         }
         trial.drain(INDEXES);
+        List<IndexBuild.Result> quiet = quietBuilds(trial);
         Figures figures = new Figures(
                 alternation.compare(trial.ingest().writes()),
                 alternation.compare(trial.ingest().commitCalls()),
@@ -70,6 +66,18 @@ public record RiseScenario(
                         ? CommitTrace.of(trial.ingest(), origin, alternation.idle(), alternation.treated(), List.of())
                         : null);
         return new Report(trial.summary(trial.verdict()), figures);
+    }
+
+    /** These come last, so that the first build of young processes is one that commits feel. */
+    private static List<IndexBuild.Result> quietBuilds(Trial trial) {
+        // Upkeep that ingest has left would slow them.
+        trial.post("/compact");
+        List<IndexBuild.Result> builds = new ArrayList<>();
+        while (builds.size() < QUIET_BUILDS) {
+            trial.dropAndClean(INDEXES);
+            builds.add(new IndexBuild(trial, INDEXES, 0).awaitReady());
+        }
+        return builds;
     }
 
     /** Leaves the last build's indexes standing. */
