@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,26 @@ public interface Scheduler {
 
     /** Lets any thread that is waiting for this one's core run first. */
     default void offerCore() {}
+
+    /** Ends a {@link #bound}, on the thread that began it. */
+    interface Bound extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /**
+     * Takes this thread's work, and that of the threads it starts, as one request. If that proves large, it gets only a
+     * share of the cores, and it ends when it is no longer wanted. Both happen {@link #betweenSteps}.
+     */
+    default Bound bound(BooleanSupplier wanted) {
+        return () -> {};
+    }
+
+    /** May wait, or throw {@code unavailable}. So call it only where no other request is waiting for this one's work. */
+    default void betweenSteps() {}
+
+    /** Large requests get less for a while. */
+    default void noteCommit() {}
 
     default CompletableFuture<?> start(Runnable work) {
         return fork(() -> {

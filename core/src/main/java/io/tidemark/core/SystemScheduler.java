@@ -11,12 +11,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Real time and platform threads, which the operating system preempts, so sorting cannot starve a heartbeat. */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final Turns turns = new Turns(2 * Runtime.getRuntime().availableProcessors());
+    private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
@@ -43,7 +45,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
         try {
-            return CompletableFuture.supplyAsync(work, threads);
+            return CompletableFuture.supplyAsync(share.handOn(work), threads);
         } catch (RejectedExecutionException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
         }
@@ -52,6 +54,21 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public <T> T inTurn(Supplier<T> work) {
         return turns.during(work);
+    }
+
+    @Override
+    public Bound bound(BooleanSupplier wanted) {
+        return share.bound(wanted);
+    }
+
+    @Override
+    public void betweenSteps() {
+        share.betweenSteps();
+    }
+
+    @Override
+    public void noteCommit() {
+        share.noteCommit();
     }
 
     @Override

@@ -9,31 +9,40 @@ import java.util.function.Function;
 
 /**
  * Spreads the steps of lookups over threads. Steps that hit a cache take microseconds, so they stay on the caller's
- * thread until they have proved slow. All lookups share one bound on further threads, and each always has its own, so a
- * large answer cannot starve a point lookup.
+ * thread until they have proved slow. Small lookups share one bound on further threads and large ones another, and
+ * each always has its own thread, so a large answer cannot starve a point lookup.
  */
 public final class Fanout {
     private static final Duration SLOW = Duration.ofMillis(1);
     /** A store that can use this many threads is missing its caches, so steps need not prove that they are slow. */
     private static final int COLD_PARALLELISM = 128;
 
+    private static final int FEW_STEPS = 64;
+
     private final Scheduler scheduler;
     private final ObjectStore store;
-    private int helpersBusy;
+    private final Helpers ofFewSteps = new Helpers();
+    /** These are held while a large read waits for its share of the cores. */
+    private final Helpers ofManySteps = new Helpers();
 
     public Fanout(Scheduler scheduler, ObjectStore store) {
         this.scheduler = scheduler;
         this.store = store;
     }
 
-    public <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> step) {
+    public <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> work) {
+        Function<A, B> step = input -> {
+            scheduler.betweenSteps();
+            return work.apply(input);
+        };
+        Helpers pool = inputs.size() > FEW_STEPS ? ofManySteps : ofFewSteps;
         List<B> results = new ArrayList<>(inputs.size());
         boolean cold = cold();
         long start = scheduler.nanoTime();
         while (results.size() < inputs.size()) {
             int helpers = !cold && scheduler.since(start).compareTo(SLOW) < 0
                     ? 0
-                    : borrow(inputs.size() - results.size() - 1);
+                    : pool.borrow(inputs.size() - results.size() - 1);
             if (helpers == 0) {
                 results.add(step.apply(inputs.get(results.size())));
                 continue;
@@ -41,7 +50,7 @@ public final class Fanout {
             try {
                 results.addAll(scheduler.map(inputs.subList(results.size(), inputs.size()), helpers + 1, step));
             } finally {
-                giveBack(helpers);
+                pool.giveBack(helpers);
             }
         }
         return results;
@@ -53,25 +62,29 @@ public final class Fanout {
 
     /** For work that only saves time. Nobody waits for it, or hears of its failure. */
     public void startIfFree(Runnable work) {
-        if (borrow(1) == 1) {
+        if (ofFewSteps.borrow(1) == 1) {
             scheduler.start(() -> {
                 try {
                     work.run();
                 } finally {
-                    giveBack(1);
+                    ofFewSteps.giveBack(1);
                 }
             });
         }
     }
 
-    // Half of what is free, so that the next lookup finds some too.
-    private synchronized int borrow(int wanted) {
-        int granted = Math.clamp(Math.ceilDiv(store.usefulParallelism() - helpersBusy, 2), 0, wanted);
-        helpersBusy += granted;
-        return granted;
-    }
+    private final class Helpers {
+        private int busy;
 
-    private synchronized void giveBack(int helpers) {
-        helpersBusy -= helpers;
+        // Half of what is free, so that the next lookup finds some too.
+        synchronized int borrow(int wanted) {
+            int granted = Math.clamp(Math.ceilDiv(store.usefulParallelism() - busy, 2), 0, wanted);
+            busy += granted;
+            return granted;
+        }
+
+        synchronized void giveBack(int helpers) {
+            busy -= helpers;
+        }
     }
 }

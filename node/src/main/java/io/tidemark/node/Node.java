@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
@@ -149,7 +150,8 @@ public final class Node implements AutoCloseable {
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
             metrics.watch(server, url);
-            routes.addAll(new ServerApi(context, server, transport, cluster.config(), imports, spool).routes());
+            routes.addAll(BoundedReads.among(
+                    new ServerApi(context, server, transport, cluster.config(), imports, spool).routes(), scheduler));
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             server.warmUp();
             storeWait.until(server::start);

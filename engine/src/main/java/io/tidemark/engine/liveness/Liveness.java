@@ -103,13 +103,10 @@ public final class Liveness {
         int hits = 0;
         for (List<DataFile> group :
                 groups(files, file -> suspects.get(file.id()) instanceof int[] few ? few.length : file.rows())) {
-            List<FileCheck> ofGroup = readers.scheduler()
-                    .map(
-                            group,
-                            PARALLEL_FILES,
-                            file -> suspects.get(file.id()) instanceof int[] few
-                                    ? checkRows(file, few)
-                                    : checkAllRows(file));
+            List<FileCheck> ofGroup = readers.scheduler().map(group, PARALLEL_FILES, file -> {
+                readers.scheduler().betweenSteps();
+                return suspects.get(file.id()) instanceof int[] few ? checkRows(file, few) : checkAllRows(file);
+            });
             checks.addAll(ofGroup);
             // Each confirmation reads from nearly every commit of the tail, so it waits for as many hits as fit.
             hits += ofGroup.stream()

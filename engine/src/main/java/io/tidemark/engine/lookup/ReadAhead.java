@@ -21,12 +21,14 @@ final class ReadAhead extends Lookahead<Row> {
         Supplier<Iterator<Row>> next(boolean early);
     }
 
+    private static final int ROWS_PER_STEP = 256;
+
     private final Scheduler scheduler;
     private final int depth;
     private final Reads reads;
     private final Deque<CompletableFuture<Iterator<Row>>> running = new ArrayDeque<>();
     private Iterator<Row> current = Collections.emptyIterator();
-    private boolean begun;
+    private long rows;
 
     ReadAhead(Scheduler scheduler, int depth, Reads reads) {
         this.scheduler = scheduler;
@@ -51,10 +53,12 @@ final class ReadAhead extends Lookahead<Row> {
             }
         }
         // Not before the second row is wanted, because a head start takes one and may then be dropped.
-        if (begun) {
+        if (rows > 0) {
             startMore();
         }
-        begun = true;
+        if (++rows % ROWS_PER_STEP == 0) {
+            scheduler.betweenSteps();
+        }
         return current.next();
     }
 

@@ -59,6 +59,7 @@ public final class BoardSurveyors implements Surveyors {
         CompletableFuture<Result> result = board.submit(new TakeSurvey<>(survey), group);
         try {
             while (!scheduler.awaitDone(result, CHECK_INTERVAL)) {
+                scheduler.betweenSteps();
                 if (slots() == 0 || !lifetime.alive()) {
                     throw ErrorCode.UNAVAILABLE.error("No worker is left to read the index. Repeat the request.");
                 }

@@ -69,6 +69,7 @@ record EntrySurvey(Layout layout, List<Run> runs, List<EntryRange> ranges, int f
     List<long[]> read(Readers readers, EntryRange range, Fingerprints found, LongPredicate wanted) {
         DuplicateKeys.Entries entries = new DuplicateKeys.Entries();
         for (Run run : runs) {
+            readers.scheduler().betweenSteps();
             readers.runs().scan(layout, run, range.from(), range.to(), (hash, place, position) -> {
                 found.add((int) place, hash, position);
                 long address = Address.of(place, position);

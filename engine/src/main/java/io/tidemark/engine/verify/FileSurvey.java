@@ -33,6 +33,7 @@ record FileSurvey(
         List<DeletionVector> vectors = liveness.vectors(files);
         for (int i = 0; i < files.size(); i++) {
             int file = i;
+            readers.scheduler().betweenSteps();
             dead.add(vectors.get(i).deadAt(instant).toArray());
             readers.forEachKey(
                     files.get(i),

@@ -286,6 +286,7 @@ public final class TaskBoard {
             return call.get();
         } finally {
             synchronized (this) {
+                scheduler.noteCommit();
                 writes.end(1, scheduler.nanoTime());
                 announceStandstill();
             }

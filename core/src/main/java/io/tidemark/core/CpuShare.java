@@ -1,0 +1,169 @@
+package io.tidemark.core;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a process's large requests to a share of its cores, by the CPU time of their threads. They wait only between
+ * steps, where they hold nothing. A low priority would not do: a starved thread holds up locks, shared loads and the
+ * JVM's safepoints, and with them the commits (journal/isolation.md).
+ */
+final class CpuShare {
+    private static final double SHARE_BESIDE_COMMITS = 0.125;
+    /** The rest is for small lookups. */
+    private static final double SHARE_OTHERWISE = 0.75;
+
+    private static final long COMMIT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+    /** A request is large once it has used this much. A lookup of one key stays below it, even with cold caches. */
+    private static final long FREE_NANOS = Duration.ofMillis(64).toNanos();
+    /** A thread's first step is paid for beforehand, or hundreds would begin at once. */
+    private static final long FIRST_STEP_NANOS = Duration.ofMillis(1).toNanos();
+
+    private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long CALLER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
+
+    private final Scheduler scheduler;
+    private final LongSupplier threadCpuNanos;
+    private final int cores;
+    private final ThreadLocal<@Nullable Meter> meters = new ThreadLocal<>();
+    private final Set<Request> large = new HashSet<>();
+    private volatile long besideCommitsUntilNanos;
+
+    CpuShare(Scheduler scheduler) {
+        this(
+                scheduler,
+                () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
+                Runtime.getRuntime().availableProcessors());
+    }
+
+    CpuShare(Scheduler scheduler, LongSupplier threadCpuNanos, int cores) {
+        this.scheduler = scheduler;
+        this.threadCpuNanos = threadCpuNanos;
+        this.cores = cores;
+        this.besideCommitsUntilNanos = scheduler.nanoTime();
+    }
+
+    Scheduler.Bound bound(BooleanSupplier wanted) {
+        Request request = new Request(wanted);
+        Meter outer = meters.get();
+        meters.set(new Meter(request));
+        return () -> {
+            meters.set(outer);
+            request.end();
+        };
+    }
+
+    /** For work that another thread does for this one's request. */
+    <T> Supplier<T> handOn(Supplier<T> work) {
+        Meter parent = meters.get();
+        if (parent == null || parent.request.ended) {
+            return work;
+        }
+        return () -> {
+            Meter meter = new Meter(parent.request);
+            meters.set(meter);
+            try {
+                return work.get();
+            } finally {
+                meters.remove();
+                charge(meter.request, meter.read());
+            }
+        };
+    }
+
+    void betweenSteps() {
+        Meter meter = meters.get();
+        if (meter == null) {
+            return;
+        }
+        long waitNanos = charge(meter.request, meter.read() + (meter.stepped ? 0 : FIRST_STEP_NANOS));
+        meter.stepped = true;
+        if (waitNanos >= SHORTEST_WAIT_NANOS) {
+            scheduler.sleep(Duration.ofNanos(waitNanos));
+        }
+        meter.request.checkWanted();
+    }
+
+    void noteCommit() {
+        besideCommitsUntilNanos = scheduler.nanoTime() + COMMIT_MEMORY_NANOS;
+    }
+
+    /** Returns how long the request must wait. The requests that are waiting divide the share evenly. */
+    private long charge(Request request, long cpuNanos) {
+        if (request.ended || request.spendFree(cpuNanos)) {
+            return 0;
+        }
+        synchronized (large) {
+            long now = scheduler.nanoTime();
+            large.removeIf(other -> other.paidUntilNanos - now < 0);
+            large.add(request);
+            double share = besideCommitsUntilNanos - now > 0 ? SHARE_BESIDE_COMMITS : SHARE_OTHERWISE;
+            // The time that a step took on the clock counts towards its price.
+            long owedFromNow = Math.max(request.paidUntilNanos - now, -cpuNanos);
+            request.paidUntilNanos = now + owedFromNow + (long) (cpuNanos * large.size() / (share * cores));
+            return request.paidUntilNanos - now;
+        }
+    }
+
+    /** One thread's work for a request. */
+    private final class Meter {
+        final Request request;
+        boolean stepped;
+        private long readNanos = threadCpuNanos.getAsLong();
+
+        Meter(Request request) {
+            this.request = request;
+        }
+
+        /** The CPU time since the last reading. */
+        long read() {
+            long before = readNanos;
+            readNanos = threadCpuNanos.getAsLong();
+            return readNanos - before;
+        }
+    }
+
+    private final class Request {
+        /** Guarded by the set of large requests. */
+        long paidUntilNanos = scheduler.nanoTime();
+
+        volatile boolean ended;
+        private final BooleanSupplier wanted;
+        private long freeNanos = FREE_NANOS;
+        private long checkedNanos = scheduler.nanoTime();
+        private boolean abandoned;
+
+        Request(BooleanSupplier wanted) {
+            this.wanted = wanted;
+        }
+
+        /** The step that uses up the free time is free too: it may have loaded something for all requests. */
+        synchronized boolean spendFree(long cpuNanos) {
+            boolean free = freeNanos > 0;
+            freeNanos -= cpuNanos;
+            return free;
+        }
+
+        synchronized void checkWanted() {
+            if (!ended && !abandoned && scheduler.nanoTime() - checkedNanos > CALLER_CHECK_NANOS) {
+                checkedNanos = scheduler.nanoTime();
+                abandoned = !wanted.getAsBoolean();
+            }
+            if (abandoned) {
+                throw ErrorCode.UNAVAILABLE.error("The request has ended, or its caller has left");
+            }
+        }
+
+        /** What a large request is still reading ahead stops at its next step. */
+        synchronized void end() {
+            ended = true;
+            abandoned |= freeNanos <= 0;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class CpuShareTest {
+    private static final long MILLI = 1_000_000;
+
+    private long nowNanos;
+    private long cpuNanos;
+    private boolean wanted = true;
+    private final CpuShare share = new CpuShare(new Clock(), () -> cpuNanos, 4);
+
+    @Test
+    void aSmallRequestNeverWaits() {
+        try (Scheduler.Bound bound = share.bound(() -> true)) {
+            assertThat(millisFor(50, true)).isEqualTo(50);
+        }
+    }
+
+    @Test
+    void aLargeRequestGetsAnEighthOfTheCoresOnlyBesideCommits() {
+        try (Scheduler.Bound bound = share.bound(() -> true)) {
+            assertThat(millisFor(1000, false)).isEqualTo(1000);
+            assertThat(millisFor(1000, true)).isBetween(1990L, 2010L);
+        }
+        assertThat(millisFor(1000, true)).isEqualTo(1000);
+    }
+
+    @Test
+    void paysForTheWorkOfItsOtherThreads() {
+        Scheduler.Bound bound = share.bound(() -> true);
+        millisFor(100, false);
+        Supplier<Long> helper = share.handOn(() -> cpuNanos += 500 * MILLI);
+        share.noteCommit();
+        long before = cpuNanos;
+        CompletableFuture.supplyAsync(helper).join();
+        cpuNanos = before;
+
+        assertThat(millisFor(1, true)).isGreaterThan(490);
+        bound.close();
+    }
+
+    @Test
+    void endsSoonAfterItsCallerLeaves() {
+        try (Scheduler.Bound bound = share.bound(() -> wanted)) {
+            millisFor(1000, false);
+            wanted = false;
+
+            assertThatThrownBy(() -> millisFor(300, false)).hasMessageContaining("caller has left");
+        }
+    }
+
+    @Test
+    void whatALargeRequestReadsAheadEndsWithIt() {
+        Supplier<Long> ahead;
+        try (Scheduler.Bound bound = share.bound(() -> true)) {
+            millisFor(100, false);
+            ahead = share.handOn(() -> millisFor(1, false));
+        }
+
+        assertThatThrownBy(ahead::get).hasMessageContaining("has ended");
+    }
+
+    private long millisFor(int stepsOfAMilli, boolean besideCommits) {
+        long start = nowNanos;
+        for (int step = 0; step < stepsOfAMilli; step++) {
+            if (besideCommits) {
+                share.noteCommit();
+            }
+            cpuNanos += MILLI;
+            nowNanos += MILLI;
+            share.betweenSteps();
+        }
+        return (nowNanos - start) / MILLI;
+    }
+
+    private final class Clock implements Scheduler {
+        @Override
+        public long nowMillis() {
+            return nowNanos / MILLI;
+        }
+
+        @Override
+        public long nanoTime() {
+            return nowNanos;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            nowNanos += timeout.toNanos();
+            return false;
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import java.util.List;
+import java.util.Set;
+
+/** Holds lookups, scans and plans to a share of the cores once they prove large, and ends them when their caller leaves. */
+public final class BoundedReads {
+    private static final Set<Lane> OF_READS = Set.of(Lane.LOOKUP, Lane.SCAN, Lane.CATALOG);
+
+    private BoundedReads() {}
+
+    public static List<Route> among(List<Route> routes, Scheduler scheduler) {
+        return routes.stream()
+                .map(route -> OF_READS.contains(route.lane()) ? bounded(route, scheduler) : route)
+                .toList();
+    }
+
+    private static Route bounded(Route route, Scheduler scheduler) {
+        return route.running(exchange -> {
+            // Once rows are going out, a failed write tells that the caller has left.
+            try (var _ = scheduler.bound(() -> exchange.bytesStreamed() > 0 || exchange.clientWaiting())) {
+                route.action().handle(exchange);
+            }
+        });
+    }
+}
