@@ -7,6 +7,7 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.StoreHealth;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -18,12 +19,14 @@ final class StoreUploader implements Uploader {
     private final AtomicLong uploads = new AtomicLong();
     private final PartWriter parts;
     private final Scheduler scheduler;
+private final StoreHealth health;
     private final TableSpec first;
     private final Supplier<TableSpec> current;
 
     StoreUploader(ObjectStore store, Scheduler scheduler, TableSpec first, Supplier<TableSpec> current) {
         this.parts = new PartWriter(store, scheduler);
         this.scheduler = scheduler;
+this.health = store.health();
         this.first = first;
         this.current = current;
     }
@@ -37,7 +40,10 @@ final class StoreUploader implements Uploader {
         return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows);
     }
 
-    private TableSpec currentSpec() {
+    @Override
+public boolean mayDoBetter() { return health.hasChoice(); }
+
+private TableSpec currentSpec() {
         TableSpec spec = current.get();
         if (!spec.id().equals(first.id())) {
             throw ErrorCode.NOT_FOUND.error("Cannot write: the table was dropped and made again. Make a new writer.");

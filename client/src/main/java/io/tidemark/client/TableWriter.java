@@ -1,6 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -59,7 +61,7 @@ public final class TableWriter {
             if (parts.size() >= PARALLEL_UPLOADS) {
                 scheduler.await(parts.get(parts.size() - PARALLEL_UPLOADS));
             }
-            parts.add(scheduler.fork(() -> uploader.upload(kind, batch.iterator())));
+            parts.add(scheduler.fork(() -> upload(kind, batch)));
         });
         return parts.isEmpty()
                 ? List.of(uploader.upload(kind, Collections.emptyIterator()))
@@ -75,4 +77,14 @@ public final class TableWriter {
     public CommitOutcome delete(String requestId, Iterable<Object[]> keys) {
         return table.commit(requestId, prepareAll(PartKind.DELETES, keys.iterator()));
     }
+
+/** A large part cannot leave a store that fails under it, but a second try passes that store over. */
+private String upload(PartKind kind, List<Object[]> rows) {
+ try {
+   return uploader.upload(kind, rows.iterator());
+ } catch (TidemarkException e) {
+   if (e.code() != ErrorCode.UNAVAILABLE || !uploader.mayDoBetter()) { throw e; }
+   return uploader.upload(kind, rows.iterator());
+ }
+}
 }

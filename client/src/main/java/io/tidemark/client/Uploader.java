@@ -7,4 +7,7 @@ import java.util.Iterator;
 interface Uploader {
     /** Returns the part's token. */
     String upload(PartKind kind, Iterator<Object[]> rows);
+
+/** Whether another try after {@code unavailable} could go to another store. */
+default boolean mayDoBetter() { return false; }
 }

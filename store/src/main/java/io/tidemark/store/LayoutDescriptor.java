@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +52,13 @@ final class LayoutDescriptor {
 
     private LayoutDescriptor() {}
 
-    /** Returns the cluster's layout, and records the wanted one if there is none yet. */
+    /** Returns the cluster's layout, and records the wanted one if there is none yet. Upload stores are left to {@link #checkClaim}. */
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
         ObjectStore main = stores.apply(wanted.main());
         if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).isEmpty()) {
             requireDistinct(wanted);
             main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
-            checkClaims(wanted, stores, true);
+            checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }
         StoreConfig recorded = decode(wanted.main(), main);
@@ -65,7 +66,7 @@ final class LayoutDescriptor {
             throw ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + describe(wanted)
                     + ": it was set up with " + describe(recorded) + ". Give only the main store's address.");
         }
-        checkClaims(recorded, stores, false);
+        checkClaims(recorded, stores, false, address -> !recorded.uploads().contains(address));
         return recorded;
     }
 
@@ -90,7 +91,11 @@ final class LayoutDescriptor {
         }
     }
 
-    private static void checkClaims(StoreConfig config, Function<URI, ObjectStore> stores, boolean claim) {
+    static void checkClaim(StoreConfig config, Function<URI, ObjectStore> stores, URI address) {
+ checkClaims(config, stores, false, address::equals);
+}
+
+private static void checkClaims(StoreConfig config, Function<URI, ObjectStore> stores, boolean claim, Predicate<URI> included) {
         String mainClaim =
                 load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> unclaimed(config.main()));
         if (!mainClaim.endsWith(" main")) {
@@ -102,6 +107,7 @@ final class LayoutDescriptor {
         List<URI> addresses = config.addresses();
         for (int i = 1; i < addresses.size(); i++) {
             URI address = addresses.get(i);
+if (!included.test(address)) { continue; }
             String expected = clusterId + (address.equals(config.log()) ? " log" : " data-" + i);
             if (claim) {
                 stores.apply(address).putIfAbsent(CLAIM, seal(expected));

@@ -3,6 +3,7 @@ package io.tidemark.store;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +64,11 @@ public interface ObjectStore extends AutoCloseable {
         return Place.WITH_INGEST;
     }
 
-    /** For unique names only. */
+    default StoreHealth health() {
+ return StoreHealth.UNWATCHED;
+}
+
+/** For unique names only. */
     void put(String location, byte[] bytes);
 
     /** Returns false if the object exists, which may be through an earlier attempt of this very call. */

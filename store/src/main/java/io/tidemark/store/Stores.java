@@ -5,6 +5,7 @@ import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Opens a cluster's stores from their addresses. */
@@ -16,10 +17,18 @@ public final class Stores {
      * refused if they give another layout.
      */
     public static ClusterStore open(StoreConfig config) {
-        Map<URI, ObjectStore> opened = new HashMap<>();
+        Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
-            return new ClusterStore(LayoutDescriptor.establish(config, stores), stores);
+            StoreConfig layout = LayoutDescriptor.establish(config, stores);
+ClusterStore cluster = new ClusterStore(layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address));
+try {
+ cluster.checkUploadStores();
+} catch (RuntimeException e) {
+ cluster.close();
+ throw e;
+}
+return cluster;
         } catch (RuntimeException e) {
             opened.values().forEach(ObjectStore::close);
             throw e;

@@ -4,7 +4,9 @@ import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -12,8 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterStoreTest extends StoreContract {
     private Path folder;
@@ -47,7 +51,7 @@ class ClusterStoreTest extends StoreContract {
 
     /** Sends no request. */
     private static List<String> apart(URI main, URI log, List<URI> uploads) {
-        try (ClusterStore store = new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain)) {
+        try (ClusterStore store = new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain, address -> {})) {
             return List.of("tables/t/work/x", "tables/t/uploads/x", "log/t/1", "s3://data/file", "file:///file")
                     .stream()
                     .filter(location -> store.placeOf(location) == Place.APART_FROM_INGEST)
@@ -139,4 +143,21 @@ class ClusterStoreTest extends StoreContract {
     private static void assertRefused(String message, StoreConfig wanted) {
         assertFails(ErrorCode.INVALID, message, () -> Stores.open(wanted));
     }
+
+
+@Test
+void anUploadStoreThatIsAwayIsCheckedOnlyWhenItIsBack(@TempDir Path dir) {
+ URI away = dir.resolve("away").toUri();
+ StoreConfig layout = new StoreConfig(dir.resolve("main").toUri(), null, List.of(), List.of(away));
+ AtomicReference<TidemarkException> claim = new AtomicReference<>(ErrorCode.UNAVAILABLE.error("It is away"));
+ try (ClusterStore store = new ClusterStore(layout, Stores::openPlain, address -> { throw claim.get(); })) {
+   store.checkUploadStores();
+   store.put("tables/t/work/a", new byte[1]);
+   assertThat(store.list("tables/t/work/", 9)).hasSize(1);
+
+   claim.set(new DamagedObjectException("layout/claim", "it was emptied"));
+   assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.get("tables/t/uploads/a"));
+   assertFails(ErrorCode.DAMAGED, "emptied", store::checkUploadStores);
+ }
+}
 }

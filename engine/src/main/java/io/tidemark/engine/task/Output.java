@@ -1,11 +1,13 @@
 package io.tidemark.engine.task;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.Spread;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Where a task writes: under its job's pin. */
 public record Output(String prefix) {
     public Supplier<String> names(NodeContext node, String extension) {
-        return () -> prefix + node.scheduler().uniqueName() + "." + extension;
+        return () -> node.store().health().choose(() -> Spread.tagged(prefix + node.scheduler().uniqueName() + "." + extension), List::of);
     }
 }

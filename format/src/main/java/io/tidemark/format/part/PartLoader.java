@@ -2,6 +2,7 @@ package io.tidemark.format.part;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -53,8 +54,13 @@ public final class PartLoader {
     public Part load(TableSpec table, PartToken token) {
         if (!token.tableId().equals(table.id())) {
             throw ErrorCode.INVALID.error("Invalid part '" + token + "': it was uploaded to another table");
-        }
-        try {
+}
+// A sidecar is read whole, and its sections are copied.
+return HeapGate.during(scheduler, 2 * token.sidecarSize(), "the keys and entries of a part", () -> read(table, token));
+}
+
+private Part read(TableSpec table, PartToken token) {
+try {
             CompletableFuture<ParquetSource> footer = token.dataSize() == 0
                     ? null
                     : scheduler.fork(() -> parquet.inspectOwn(token.dataLocation(), token.dataSize()));

@@ -11,18 +11,20 @@ import java.util.regex.Pattern;
 /**
  * Names an uploaded part. It holds no location, so a forged one can name nothing but an upload of its table.
  *
- * <pre>token = "p1." tableId "." uploadName "." dataSize ["." microseconds]</pre>
+ * <pre>token = "p2." tableId "." uploadName "." dataSize "-" sidecarSize ["." microseconds]</pre>
+ *
+ * <p>Writers of 0.1.0 make "p1." tokens, which lack the sidecar's size, and whose objects have no {@link Spread} tag.
  *
  * @param dataSize lets the footer be read alongside the sidecar, which then confirms it; 0 with no data file
+ * @param sidecarSize tells what loading it takes; 0 in a "p1." token
  * @param writingTime about how long the part took to write, or zero. Background work yields when it rises.
  */
-public record PartToken(String tableId, UploadName name, long dataSize, Duration writingTime) {
+public record PartToken(String tableId, UploadName name, long dataSize, long sidecarSize, Duration writingTime) {
     private static final Pattern FORM =
-            Pattern.compile("p1\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:\\.([0-9]{1,12}))?");
+            Pattern.compile("p[12]\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,9}))?(?:\\.([0-9]{1,12}))?");
     private static final int SHOWN_CHARACTERS = 120;
 
-    public PartToken(String tableId, UploadName name, long dataSize) {
-        this(tableId, name, dataSize, Duration.ZERO);
+    public PartToken(String tableId, UploadName name, long dataSize, long sidecarSize) { this(tableId, name, dataSize, sidecarSize, Duration.ZERO);
     }
 
     public static PartToken parse(String text) {
@@ -37,27 +39,29 @@ public record PartToken(String tableId, UploadName name, long dataSize, Duration
                 fields.group(1),
                 name.get(),
                 Long.parseLong(fields.group(3)),
-                Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")), ChronoUnit.MICROS));
+                Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")),
+Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(5), "0")), ChronoUnit.MICROS));
     }
 
     PartToken writtenIn(Duration time) {
-        return new PartToken(tableId, name, dataSize, time);
+        return new PartToken(tableId, name, dataSize, sidecarSize, time);
     }
 
     String dataLocation() {
-        return dataLocation(tableId, name);
-    }
+        return location("parquet");
+}
 
-    static String dataLocation(String tableId, UploadName name) {
-        return new TablePaths(tableId).upload(name, "parquet");
-    }
+String sidecarLocation() {
+ return location("part");
+}
 
-    String sidecarLocation() {
-        return new TablePaths(tableId).upload(name, "part");
-    }
+private String location(String extension) {
+ TablePaths paths = new TablePaths(tableId);
+ return sidecarSize == 0 ? paths.uploads() + name + "." + extension : paths.upload(name, extension);
+}
 
     @Override
     public String toString() {
-        return "p1." + tableId + "." + name + "." + dataSize + "." + writingTime.toNanos() / 1000;
+        return (sidecarSize == 0 ? "p1." : "p2.") + tableId + "." + name + "." + dataSize + (sidecarSize == 0 ? "" : "-" + sidecarSize) + "." + writingTime.toNanos() / 1000;
     }
 }

@@ -28,7 +28,10 @@ public final class PartWriter {
      */
     private static final Duration MOST_OWN_TIME = Duration.ofMillis(50);
 
-    private final ObjectStore store;
+    /** @param movable the file's bytes, if they are to be stored together with the sidecar */
+private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable) {}
+
+private final ObjectStore store;
     private final Scheduler scheduler;
 
     public PartWriter(ObjectStore store, Scheduler scheduler) {
@@ -63,20 +66,19 @@ public final class PartWriter {
             int earlierRows) {
         long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
-        String unique = scheduler.uniqueName();
-        Function<TableSpec, UploadName> name = spec -> new UploadName(spec.instant(), unique);
-        CompletableFuture<String> location =
-                table.thenApply(spec -> PartToken.dataLocation(spec.id(), name.apply(spec)));
+        Placement placement = new Placement(store, scheduler);
+CompletableFuture<UploadName> name = table.thenApply(placement::choose);
+CompletableFuture<String> location = table.thenCombine(name, (spec, chosen) -> new TablePaths(spec.id()).upload(chosen, "parquet"));
         // Each of the two objects is encoded and stored by one thread.
         // They meet only to pass on the rows and the file's size.
-        CompletableFuture<Optional<ParquetSource>> encoded = new CompletableFuture<>();
+        CompletableFuture<Encoded> encoded = new CompletableFuture<>();
         try (RowFeed feed = new RowFeed(scheduler);
-                Upload upload = new DeferredUpload(scheduler, store, location)) {
+                DeferredUpload upload = new DeferredUpload(scheduler, store, location)) {
             CompletableFuture<PartToken> stored = scheduler.fork(() -> {
                 TableSpec spec = scheduler.await(table);
                 SidecarBuilder sidecar = new SidecarBuilder(spec, kind, columns);
                 feed.read(sidecar::add);
-                return storeSidecar(spec.id(), name.apply(spec), sidecar, encoded);
+                return storeSidecar(spec, scheduler.await(name), sidecar, encoded);
             });
             ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
@@ -89,8 +91,10 @@ public final class PartWriter {
             }
             feed.end();
             forFile.end();
-            encoded.complete(Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location))));
-            Duration fileTime = file == null ? Duration.ZERO : timed(upload::finish);
+            Optional<ParquetSource> data = Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
+Optional<byte[]> movable = upload.movable();
+encoded.complete(new Encoded(data, movable));
+Duration fileTime = file == null || movable.isPresent() ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
             Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
             Duration most = store.placeOf(token.sidecarLocation()) == Place.THIS_MACHINE
@@ -104,17 +108,18 @@ public final class PartWriter {
         }
     }
 
-    private PartToken storeSidecar(
-            String tableId,
-            UploadName name,
-            SidecarBuilder builder,
-            CompletableFuture<Optional<ParquetSource>> encoded) {
-        Sidecar alone = builder.finish(scheduler);
-        Sidecar complete = scheduler.await(encoded).map(alone::beside).orElse(alone);
-        PartToken token = new PartToken(tableId, name, complete.dataSize());
-        byte[] sidecar = complete.encode();
-        return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
-    }
+    private PartToken storeSidecar(TableSpec table, UploadName name, SidecarBuilder builder, CompletableFuture<Encoded> encoded) {
+ Sidecar alone = builder.finish(scheduler);
+ Encoded file = scheduler.await(encoded);
+ Sidecar complete = file.data().map(alone::beside).orElse(alone);
+ byte[] sidecar = complete.encode();
+ PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
+ if (file.movable().isEmpty()) {
+   return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
+ }
+ long startNanos = scheduler.nanoTime();
+ return new Placement(store, scheduler).put(table, token, file.movable().get(), sidecar).writtenIn(scheduler.since(startNanos));
+}
 
     private Duration timed(Runnable request) {
         long startNanos = scheduler.nanoTime();

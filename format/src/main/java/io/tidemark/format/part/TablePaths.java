@@ -21,7 +21,7 @@ public record TablePaths(String tableId) implements Origin {
     }
 
     public String upload(UploadName name, String extension) {
-        return uploads() + name + "." + extension;
+        return Spread.tagged(uploads() + name + "." + extension);
     }
 
     public String work() {
@@ -43,7 +43,7 @@ public record TablePaths(String tableId) implements Origin {
         return "incoming/" + tableId + "/";
     }
 
-    /** The start of every name that is written under one pin. */
+    /** The start of every name that is written under one pin, before it gets its {@link Spread} tag. */
     public String workPrefix(long pin) {
         return work() + pin + "-";
     }
@@ -51,13 +51,13 @@ public record TablePaths(String tableId) implements Origin {
     public Optional<UploadName> uploadOf(String location) {
         int dot = location.lastIndexOf('.');
         return location.startsWith(uploads()) && dot > uploads().length()
-                ? UploadName.parse(location.substring(uploads().length(), dot))
+                ? UploadName.parse(Spread.untagged(location.substring(uploads().length(), dot)))
                 : Optional.empty();
     }
 
     public OptionalLong pinOf(String location) {
         Matcher name = Pattern.compile("([0-9]{1,18})-.*")
-                .matcher(location.startsWith(work()) ? location.substring(work().length()) : "");
+                .matcher(location.startsWith(work()) ? Spread.untagged(location.substring(work().length())) : "");
         return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
 }

@@ -5,6 +5,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Place;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
+import io.tidemark.store.health.StoreHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,17 @@ public abstract class ForwardingStore implements ObjectStore {
         return request.get();
     }
 
-    /** The store that takes the requests for one object. */
+    /** For the requests whose size is known beforehand. */
+protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+ return around(kind, request, result -> bytes);
+}
+
+@Override
+public StoreHealth health() {
+ return inner.health();
+}
+
+/** The store that takes the requests for one object. */
     protected ObjectStore holder(String location) {
         return inner;
     }
@@ -48,7 +59,7 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public boolean putIfAbsent(String location, byte[] bytes) {
         return around(
-                RequestKind.PUT_IF_ABSENT, () -> holder(location).putIfAbsent(location, bytes), won -> bytes.length);
+                RequestKind.PUT_IF_ABSENT, bytes.length, () -> holder(location).putIfAbsent(location, bytes));
     }
 
     @Override
@@ -118,12 +129,6 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     private void run(RequestKind kind, long bytes, Runnable request) {
-        around(
-                kind,
-                () -> {
-                    request.run();
-                    return true;
-                },
-                done -> bytes);
+        around(kind, bytes, () -> { request.run(); return true; });
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.core.TidemarkException;
@@ -101,7 +102,7 @@ final class ServerLink {
     private void runAndReport(Message.Assignment assignment) {
         try {
             Supplier<Result> work = () -> Result.of(
-                    () -> lifetime.excusedAtEnd(() -> lanes.run(url, assignment.lane(), decode(assignment)::run)));
+                    () -> lifetime.excusedAtEnd(() -> run(assignment)));
             report(new Message.Report(
                     worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
         } finally {
@@ -109,7 +110,16 @@ final class ServerLink {
         }
     }
 
-    private Task<?> decode(Message.Assignment assignment) {
+    /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
+private Object run(Message.Assignment assignment) {
+ try {
+   return lanes.run(url, assignment.lane(), decode(assignment)::run);
+ } catch (DeniedException e) {
+   throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
+ }
+}
+
+private Task<?> decode(Message.Assignment assignment) {
         try {
             return Smile.read(assignment.task(), Task.class);
         } catch (TidemarkException e) {

@@ -1,0 +1,50 @@
+package io.tidemark.format.part;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Chooses the name of a part, and so its stores. A part that is still in memory moves on if one of them limps. */
+record Placement(ObjectStore store, Scheduler scheduler) {
+    private static final int ATTEMPTS = 3;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
+    UploadName choose(TableSpec table) {
+        TablePaths paths = new TablePaths(table.id());
+        return store.health().choose(() -> new UploadName(table.instant(), scheduler.uniqueName()), name -> List.of(paths.upload(name, "parquet"), paths.upload(name, "part")));
+    }
+
+    /** Returns the token whose objects are all stored. Those of an abandoned attempt are garbage, as any uncommitted part is. */
+    PartToken put(TableSpec table, PartToken first, byte[] data, byte[] sidecar) {
+        PartToken token = first;
+        for (int attempt = 1; !tryPut(token, data, sidecar, attempt == ATTEMPTS); attempt++) {
+            token = new PartToken(table.id(), choose(table), first.dataSize(), first.sidecarSize());
+        }
+        return token;
+    }
+
+    private boolean tryPut(PartToken token, byte[] data, byte[] sidecar, boolean last) {
+        Map<String, CompletableFuture<?>> puts = new LinkedHashMap<>();
+        puts.put(token.sidecarLocation(), scheduler.start(() -> store.put(token.sidecarLocation(), sidecar)));
+        if (token.dataSize() > 0) {
+            puts.put(token.dataLocation(), scheduler.start(() -> store.put(token.dataLocation(), data)));
+        }
+        CompletableFuture<?> all = CompletableFuture.allOf(puts.values().toArray(CompletableFuture<?>[]::new));
+        BooleanSupplier heldUp = () -> puts.entrySet().stream()
+                .anyMatch(put -> (!put.getValue().isDone() || put.getValue().isCompletedExceptionally()) && store.health().shouldPassOver(put.getKey()));
+        boolean done;
+        do {
+            done = scheduler.awaitDone(all, CHECK_INTERVAL);
+            if (!last && heldUp.getAsBoolean()) {
+                return false;
+            }
+        } while (!done);
+        scheduler.await(all);
+        return true;
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.store.health;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges each store by the process's own requests. One that limps is passed over, so it gets no more of them, and is
+ * probed in the background until it is well. That happens only while somebody asks, so this owns no thread.
+ */
+public final class ClusterHealth implements StoreHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterHealth.class);
+    private static final int TIMES_SLOWER = 3;
+    private static final Duration LEAST_DIFFERENCE = Duration.ofMillis(10);
+    private static final Duration QUICK = Duration.ofMillis(500);
+    private static final Duration FIRST_REST = Duration.ofSeconds(3);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(30);
+    private static final Duration PROBE_PAUSE = Duration.ofSeconds(1);
+
+    private final Scheduler scheduler;
+    private final List<Member> members = new ArrayList<>();
+    private final Function<String, ObjectStore> holder;
+
+    /**
+     * @param groups the stores among which a name chooses
+     * @param vital those that no other can stand in for
+     */
+    public ClusterHealth(Scheduler scheduler, List<WatchedStore> stores, List<List<WatchedStore>> groups, List<WatchedStore> vital, Function<String, ObjectStore> holder) {
+        this.scheduler = scheduler;
+        this.holder = holder;
+        stores.forEach(store -> members.add(new Member(store, vital.contains(store))));
+        for (Member member : members) {
+            members.stream()
+                    .filter(other -> !other.equals(member) && groups.stream().anyMatch(group -> group.contains(member.store) && group.contains(other.store)))
+                    .forEach(member.peers::add);
+        }
+    }
+
+    @Override
+    public boolean hasChoice() {
+        return members.stream().anyMatch(member -> !member.peers.isEmpty());
+    }
+
+    @Override
+    public boolean shouldPassOver(String location) {
+        if (!hasChoice()) {
+            return false;
+        }
+        ObjectStore store = holder.apply(location);
+        return members.stream().anyMatch(member -> member.store.equals(store) && member.limps() && member.peers.stream().anyMatch(peer -> !peer.limps()));
+    }
+
+    @Override
+    public List<Ailment> ailments() {
+        return members.stream().flatMap(member -> member.ailment().stream()).toList();
+    }
+
+    @Override
+    public boolean isQuick(int store) {
+        return members.get(store).store.probe().filter(time -> time.compareTo(QUICK) < 0).isPresent();
+    }
+
+    private static boolean isFarSlower(Duration time, Duration other) {
+        return time.compareTo(other.multipliedBy(TIMES_SLOWER).plus(LEAST_DIFFERENCE)) > 0;
+    }
+
+    private final class Member {
+        private final WatchedStore store;
+        private final boolean vital;
+        private final List<Member> peers = new ArrayList<>();
+        private volatile boolean limping;
+        private boolean probing;
+        private boolean reported;
+        private long nextProbeNanos;
+        private long wellSinceNanos = scheduler.nanoTime() - LONGEST_REST.toNanos();
+        private Duration rest = FIRST_REST;
+
+        Member(WatchedStore store, boolean vital) {
+            this.store = store;
+            this.vital = vital;
+        }
+
+        synchronized boolean limps() {
+            if (!limping && (store.hasStumbled() || lagsBehind())) {
+                limping = true;
+                // A store may pass the probes and still fail real requests.
+                boolean relapse = scheduler.since(wellSinceNanos).compareTo(LONGEST_REST) < 0;
+                rest = relapse ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : FIRST_REST;
+                nextProbeNanos = scheduler.nanoTime() + rest.toNanos();
+            }
+            if (limping && !probing && scheduler.nanoTime() - nextProbeNanos >= 0) {
+                probing = true;
+                scheduler.fork(this::isWell).whenComplete((well, failure) -> probed(Boolean.TRUE.equals(well)));
+            }
+            return limping;
+        }
+
+        synchronized Optional<Ailment> ailment() {
+            Optional<Ailment> ailment = store.lastingTrouble()
+                    .map(trouble -> new Ailment(members.indexOf(this), "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ") + trouble.problem(), vital && trouble.failing()));
+            limps();
+            if (ailment.isPresent() != reported) {
+                reported = ailment.isPresent();
+                ailment.ifPresentOrElse(found -> LOG.warn("{}", found.problem()), () -> LOG.info("The store {} works again", store.uriOf("")));
+            }
+            return ailment;
+        }
+
+        private boolean lagsBehind() {
+            return store.usualWrite()
+                    .filter(own -> wellPeers().flatMap(peer -> peer.usualWrite().stream()).anyMatch(other -> isFarSlower(own, other)))
+                    .isPresent();
+        }
+
+        private Stream<WatchedStore> wellPeers() {
+            return peers.stream().filter(peer -> !peer.limping).map(peer -> peer.store);
+        }
+
+        private boolean isWell() {
+            return store.probe()
+                    .filter(own -> own.compareTo(Outstanding.LATE) < 0)
+                    .filter(own -> wellPeers().findFirst().flatMap(WatchedStore::probe).filter(other -> isFarSlower(own, other)).isEmpty())
+                    .isPresent();
+        }
+
+        private synchronized void probed(boolean well) {
+            probing = false;
+            nextProbeNanos = scheduler.nanoTime() + PROBE_PAUSE.toNanos();
+            if (well) {
+                store.forget();
+                limping = false;
+                wellSinceNanos = scheduler.nanoTime();
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.store.health;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one kind to one store that began after the last one that went well. */
+final class Outstanding {
+    static final Duration LATE = Duration.ofSeconds(1);
+
+    /** Longer than a store's hiccup, and than a takeover. */
+    private static final Duration LASTING = Duration.ofMillis(2500);
+
+    private static final Duration HOPELESS = Duration.ofSeconds(10);
+    private static final int MOST_KEPT = 64;
+
+    /** One request. Its times are scaled down by its size. */
+    final class Request {
+        private final long startNanos = scheduler.nanoTime();
+        private final double scale;
+        private @Nullable String failure;
+        private boolean answered;
+
+        private Request(double scale) {
+            this.scale = scale;
+        }
+
+        Duration age() {
+            return Duration.ofNanos((long) ((scheduler.nanoTime() - startNanos) / scale));
+        }
+
+        private boolean bad() {
+            return failure != null || age().compareTo(LATE) >= 0;
+        }
+    }
+
+    /** @param failing nothing gets through, not even slowly */
+    record Trouble(String problem, boolean failing) {}
+
+    private final Scheduler scheduler;
+    private final Deque<Request> requests = new ArrayDeque<>();
+
+    Outstanding(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    synchronized Request begin(double scale) {
+        Request request = new Request(scale);
+        if (requests.size() < MOST_KEPT) {
+            requests.add(request);
+        }
+        return request;
+    }
+
+    synchronized void failed(Request request, String message) {
+        request.failure = message;
+    }
+
+    synchronized void answered(Request request) {
+        request.answered = true;
+        if (!request.bad()) {
+            requests.removeIf(earlier -> earlier.startNanos - request.startNanos <= 0);
+        }
+    }
+
+    synchronized void forget() {
+        requests.clear();
+    }
+
+    synchronized boolean anyBad() {
+        return requests.stream().anyMatch(Request::bad);
+    }
+
+    synchronized Optional<Trouble> lastingTrouble() {
+        List<Request> bad = requests.stream().filter(Request::bad).toList();
+        if (bad.size() < 2 || scheduler.since(bad.get(0).startNanos).compareTo(LASTING) < 0) {
+            return Optional.empty();
+        }
+        Optional<String> failure = bad.stream().map(request -> request.failure).filter(Objects::nonNull).reduce((first, last) -> last);
+        boolean failing = bad.stream().noneMatch(request -> request.answered) && (failure.isPresent() || bad.get(0).age().compareTo(HOPELESS) >= 0);
+        return Optional.of(new Trouble(failure.orElse("Its requests take seconds"), failing));
+    }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.store.health;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One store of a cluster, whose requests are timed. Reads, writes and log puts are judged apart, since each can fail alone. */
+public final class WatchedStore extends ForwardingStore {
+    private static final String PROBE = "probe/health";
+
+    /** So that a store which is nearly full does not pass. */
+    private static final int PROBE_BYTES = 64 << 10;
+
+    private static final double BYTES_PER_ROUND_TRIP = 1 << 20;
+    private static final int WRITES_REMEMBERED = 5;
+
+    private final Scheduler scheduler;
+    private final Outstanding reads;
+    private final Outstanding writes;
+    private final Outstanding logPuts;
+    private final Deque<Duration> writeTimes = new ArrayDeque<>();
+    private volatile @Nullable Runnable unpassedCheck;
+
+    /** @param check must pass once before the store is used */
+    public WatchedStore(ObjectStore inner, Scheduler scheduler, @Nullable Runnable check) {
+        super(inner);
+        this.scheduler = scheduler;
+        this.reads = new Outstanding(scheduler);
+        this.writes = new Outstanding(scheduler);
+        this.logPuts = new Outstanding(scheduler);
+        this.unpassedCheck = check;
+    }
+
+    public ObjectStore unwatched() {
+        return inner;
+    }
+
+    /** Runs the check now, and throws its own error. */
+    public void check() {
+        watch(reads, 0, () -> {
+            passCheck();
+            return true;
+        });
+    }
+
+    @Override
+protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+ // Listings and deletes take as long as they are large, which nobody knows beforehand.
+ return kind == RequestKind.GET || kind == RequestKind.STAT ? watch(reads, 0, checked(request)) : checked(request).get();
+}
+
+@Override
+protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+ return switch (kind) {
+   case READ -> watch(reads, bytes, checked(request));
+   case PUT, UPLOAD -> watch(writes, bytes, checked(request));
+   case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(request));
+   default -> super.around(kind, bytes, request);
+ };
+}
+
+    /** How long a small write and a read take, or nothing if they fail. */
+    Optional<Duration> probe() {
+        long startNanos = scheduler.nanoTime();
+        try {
+            put(PROBE, new byte[PROBE_BYTES]);
+            stat(PROBE);
+            return Optional.of(scheduler.since(startNanos));
+        } catch (TidemarkException e) {
+            return Optional.empty();
+        }
+    }
+
+    boolean hasStumbled() {
+        return kinds().anyMatch(Outstanding::anyBad);
+    }
+
+    Optional<Outstanding.Trouble> lastingTrouble() {
+        return kinds().flatMap(kind -> kind.lastingTrouble().stream()).max(Comparator.comparing(Outstanding.Trouble::failing));
+    }
+
+    /** The median of the last few, so that one slow write means nothing. */
+    synchronized Optional<Duration> usualWrite() {
+        return writeTimes.size() < 3 ? Optional.empty() : writeTimes.stream().sorted().skip((writeTimes.size() - 1) / 2).findFirst();
+    }
+
+    synchronized void forget() {
+        kinds().forEach(Outstanding::forget);
+        writeTimes.clear();
+    }
+
+    private Stream<Outstanding> kinds() {
+        return Stream.of(reads, writes, logPuts);
+    }
+
+    private <T> Supplier<T> checked(Supplier<T> request) {
+        return () -> {
+            try {
+                passCheck();
+            } catch (TidemarkException e) {
+                // It says nothing of the object that was asked for.
+                throw e.code() == ErrorCode.UNAVAILABLE ? e : ErrorCode.UNAVAILABLE.error(e.getMessage());
+            }
+            return request.get();
+        };
+    }
+
+    private void passCheck() {
+        Runnable check = unpassedCheck;
+        if (check != null) {
+            check.run();
+            unpassedCheck = null;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private <T> T watch(Outstanding kind, long bytes, Supplier<T> request) {
+        Outstanding.Request sent = kind.begin(1 + bytes / BYTES_PER_ROUND_TRIP);
+        try {
+            T result = request.get();
+            kind.answered(sent);
+            if (kind == writes) {
+                wrote(sent.age());
+            }
+            return result;
+        } catch (RuntimeException e) {
+            if (e instanceof TidemarkException error && error.code() == ErrorCode.UNAVAILABLE) {
+                kind.failed(sent, error.getMessage());
+            } else {
+                kind.answered(sent);
+            }
+            throw e;
+        }
+    }
+
+    private synchronized void wrote(Duration time) {
+        writeTimes.add(time);
+        if (writeTimes.size() > WRITES_REMEMBERED) {
+            writeTimes.remove();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.store.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A main store and two upload stores, on a clock that only requests and the test move. */
+class ClusterHealthTest {
+    private final class Shaky extends ForwardingStore {
+        private int millis = 5;
+        private boolean full;
+
+        Shaky() {
+            super(new MemoryStore());
+        }
+
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            pass(millis);
+            if (full && kind != RequestKind.STAT) {
+                throw ErrorCode.UNAVAILABLE.error("No space left");
+            }
+            return request.get();
+        }
+    }
+
+    private long nanos;
+    private final Scheduler clock = new Scheduler() {
+        @Override
+        public long nowMillis() { return 0; }
+
+        @Override
+        public long nanoTime() { return nanos; }
+
+        @Override
+        public RandomGenerator random() { return ThreadLocalRandom.current(); }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) { return CompletableFuture.completedFuture(work.get()); }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) { return future.isDone(); }
+    };
+    private final List<Shaky> stores = List.of(new Shaky(), new Shaky(), new Shaky());
+    private final List<WatchedStore> watched = stores.stream().map(store -> new WatchedStore(store, clock, null)).toList();
+    private final StoreHealth health = new ClusterHealth(clock, watched, List.of(watched.subList(1, 3)), watched.subList(0, 1), name -> watched.get(Integer.parseInt(name)));
+
+    @Test
+    void aStoreTenTimesSlowerIsPassedOverUntilAProbeFindsItWell() {
+        stores.get(1).millis = 50;
+        write(1, 3);
+        write(2, 3);
+
+        assertThat(Stream.generate(() -> health.choose(() -> "" + clock.random().nextInt(1, 3), List::of)).limit(50)).containsOnly("2");
+        pass(600_000);
+        assertThat(health.shouldPassOver("1")).as("a writer that comes back much later").isTrue();
+        assertThat(health.ailments()).isEmpty();
+
+        stores.get(1).millis = 5;
+        pass(2000);
+        health.shouldPassOver("1");
+        assertThat(health.shouldPassOver("1")).isFalse();
+    }
+
+    @Test
+    void oneSlowWriteMeansNothingAndNorDoesSlownessEverywhere() {
+        write(1, 4);
+        write(2, 4);
+        stores.get(1).millis = 500;
+        write(1, 1);
+        assertThat(health.shouldPassOver("1")).isFalse();
+
+        stores.forEach(store -> store.millis = 1500);
+        write(1, 5);
+        write(2, 5);
+        assertThat(List.of("1", "2")).noneMatch(health::shouldPassOver);
+        assertThat(health.ailments()).hasSize(2).noneMatch(Ailment::crippling);
+    }
+
+    @Test
+    void aFullStoreAilsThoughItsReadsWorkAndCripplesOnlyIfNoOtherCanStandIn() {
+        for (int store : List.of(0, 1)) {
+            stores.get(store).full = true;
+            assertThatThrownBy(() -> write(store, 1)).hasMessage("No space left");
+        }
+        assertThat(health.ailments()).as("one failure").isEmpty();
+        assertThat(health.shouldPassOver("1")).isTrue();
+
+        pass(4000);
+        watched.get(0).stat("key");
+        health.ailments();
+        assertThat(health.ailments()).allMatch(ailment -> ailment.problem().contains("No space left")).extracting(Ailment::crippling).containsExactly(true, false);
+        assertThat(health.isQuick(0)).isFalse();
+
+        stores.forEach(store -> store.full = false);
+        pass(2000);
+        health.ailments();
+        assertThat(health.ailments()).isEmpty();
+    }
+
+    private void write(int store, int times) {
+        IntStream.range(0, times).forEach(i -> watched.get(store).put("key", new byte[1]));
+    }
+
+    private void pass(long millis) {
+        nanos += millis * 1_000_000;
+    }
+}
