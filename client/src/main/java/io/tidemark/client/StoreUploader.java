@@ -19,14 +19,14 @@ final class StoreUploader implements Uploader {
     private final AtomicLong uploads = new AtomicLong();
     private final PartWriter parts;
     private final Scheduler scheduler;
-private final StoreHealth health;
+    private final StoreHealth health;
     private final TableSpec first;
     private final Supplier<TableSpec> current;
 
     StoreUploader(ObjectStore store, Scheduler scheduler, TableSpec first, Supplier<TableSpec> current) {
         this.parts = new PartWriter(store, scheduler);
         this.scheduler = scheduler;
-this.health = store.health();
+        this.health = store.health();
         this.first = first;
         this.current = current;
     }
@@ -41,9 +41,11 @@ this.health = store.health();
     }
 
     @Override
-public boolean mayDoBetter() { return health.hasChoice(); }
+    public boolean mayDoBetter() {
+        return health.hasChoice();
+    }
 
-private TableSpec currentSpec() {
+    private TableSpec currentSpec() {
         TableSpec spec = current.get();
         if (!spec.id().equals(first.id())) {
             throw ErrorCode.NOT_FOUND.error("Cannot write: the table was dropped and made again. Make a new writer.");

@@ -78,13 +78,15 @@ public final class TableWriter {
         return table.commit(requestId, prepareAll(PartKind.DELETES, keys.iterator()));
     }
 
-/** A large part cannot leave a store that fails under it, but a second try passes that store over. */
-private String upload(PartKind kind, List<Object[]> rows) {
- try {
-   return uploader.upload(kind, rows.iterator());
- } catch (TidemarkException e) {
-   if (e.code() != ErrorCode.UNAVAILABLE || !uploader.mayDoBetter()) { throw e; }
-   return uploader.upload(kind, rows.iterator());
- }
-}
+    /** A large part cannot leave a store that fails under it, but a second try passes that store over. */
+    private String upload(PartKind kind, List<Object[]> rows) {
+        try {
+            return uploader.upload(kind, rows.iterator());
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE || !uploader.mayDoBetter()) {
+                throw e;
+            }
+            return uploader.upload(kind, rows.iterator());
+        }
+    }
 }

@@ -8,6 +8,8 @@ interface Uploader {
     /** Returns the part's token. */
     String upload(PartKind kind, Iterator<Object[]> rows);
 
-/** Whether another try after {@code unavailable} could go to another store. */
-default boolean mayDoBetter() { return false; }
+    /** Whether another try after {@code unavailable} could go to another store. */
+    default boolean mayDoBetter() {
+        return false;
+    }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,28 +34,38 @@ public final class ClusterStore implements ObjectStore {
 
     private static final Duration UPLOAD_STORE_WAIT = Duration.ofSeconds(3);
 
-private final StoreConfig config;
+    private final StoreConfig config;
     private final SystemScheduler scheduler = new SystemScheduler();
-private final List<WatchedStore> members;
-private final List<WatchedStore> data;
-private final List<WatchedStore> uploads;
-private final List<WatchedStore> holdingTables;
-private final WatchedStore main;
-private final WatchedStore log;
-private final StoreHealth health;
-private final ImportSources imports;
+    private final List<WatchedStore> members;
+    private final List<WatchedStore> data;
+    private final List<WatchedStore> uploads;
+    private final List<WatchedStore> holdingTables;
+    private final WatchedStore main;
+    private final WatchedStore log;
+    private final StoreHealth health;
+    private final ImportSources imports;
     private final Set<String> ingestHosts;
 
     /** @param checkClaim is run for each upload store, before its first use */
-ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim) {
+    ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim) {
         this.config = config;
-        members = config.addresses().stream().map(address -> new WatchedStore(stores.apply(address), scheduler, config.uploads().contains(address) ? () -> checkClaim.accept(address) : null)).toList();
+        members = config.addresses().stream()
+                .map(address -> new WatchedStore(
+                        stores.apply(address),
+                        scheduler,
+                        config.uploads().contains(address) ? () -> checkClaim.accept(address) : null))
+                .toList();
         data = members.subList(0, 1 + config.data().size());
         holdingTables = members.subList(0, data.size() + config.uploads().size());
         uploads = config.uploads().isEmpty() ? data : holdingTables.subList(data.size(), holdingTables.size());
         main = members.get(0);
-log = config.log() == null ? main : members.get(members.size() - 1);
-health = new ClusterHealth(scheduler, members, List.of(data, uploads), uploads.size() == 1 ? List.of(main, log, uploads.get(0)) : List.of(main, log), this::holder);
+        log = config.log() == null ? main : members.get(members.size() - 1);
+        health = new ClusterHealth(
+                scheduler,
+                members,
+                List.of(data, uploads),
+                uploads.size() == 1 ? List.of(main, log, uploads.get(0)) : List.of(main, log),
+                this::holder);
         imports = new ImportSources(config, stores);
         ingestHosts = Stream.concat(Stream.of(log), uploads.stream())
                 .flatMap(store -> remoteHostOf(store).stream())
@@ -64,24 +73,29 @@ health = new ClusterHealth(scheduler, members, List.of(data, uploads), uploads.s
     }
 
     /** Refuses an upload store that is the wrong one. One that is away keeps nobody from starting, since it can be passed over. */
-void checkUploadStores() {
- List<CompletableFuture<?>> checks = uploads.stream().<CompletableFuture<?>>map(store -> scheduler.start(store::check)).toList();
- scheduler.awaitDone(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
- for (CompletableFuture<?> check : checks.stream().filter(CompletableFuture::isDone).toList()) {
-   try {
-     scheduler.await(check);
-   } catch (TidemarkException e) {
-     if (e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) { throw e; }
-   }
- }
-}
+    void checkUploadStores() {
+        List<CompletableFuture<?>> checks = uploads.stream()
+                .<CompletableFuture<?>>map(store -> scheduler.start(store::check))
+                .toList();
+        scheduler.awaitDone(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
+        for (CompletableFuture<?> check :
+                checks.stream().filter(CompletableFuture::isDone).toList()) {
+            try {
+                scheduler.await(check);
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+                    throw e;
+                }
+            }
+        }
+    }
 
-@Override
-public StoreHealth health() {
- return health;
-}
+    @Override
+    public StoreHealth health() {
+        return health;
+    }
 
-/** The whole layout, also when the store was opened by its main address alone. */
+    /** The whole layout, also when the store was opened by its main address alone. */
     public StoreConfig config() {
         return config;
     }
@@ -131,14 +145,12 @@ public StoreHealth health() {
         if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
             return holder(folder).list(folder, limit);
         }
-        return holdersBelow(folder)
-                .stream()
-                        .flatMap(store -> store.list(folder, limit).stream()
-                                .filter(info ->
-                                        store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
-                        .sorted(Comparator.comparing(ObjectInfo::location))
-                        .limit(limit)
-                        .toList();
+        return holdersBelow(folder).stream()
+                .flatMap(store -> store.list(folder, limit).stream()
+                        .filter(info -> store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
+                .sorted(Comparator.comparing(ObjectInfo::location))
+                .limit(limit)
+                .toList();
     }
 
     @Override
@@ -168,36 +180,38 @@ public StoreHealth health() {
     @Override
     public void close() {
         scheduler.close();
-members.forEach(ObjectStore::close);
+        members.forEach(ObjectStore::close);
         imports.close();
     }
 
     /** A store that cannot hold any of a folder is not asked, so it may be away. */
-private List<WatchedStore> holdersBelow(String folder) {
- int tableEnd = folder.indexOf('/', TABLES.length());
- if (tableEnd < 0 || tableEnd == folder.length() - 1) {
-   return folder.isEmpty() ? members : holdingTables;
- }
- return sharing(folder);
-}
+    private List<WatchedStore> holdersBelow(String folder) {
+        int tableEnd = folder.indexOf('/', TABLES.length());
+        if (tableEnd < 0 || tableEnd == folder.length() - 1) {
+            return folder.isEmpty() ? members : holdingTables;
+        }
+        return sharing(folder);
+    }
 
-private List<WatchedStore> sharing(String location) {
- return location.startsWith(UPLOADS, location.indexOf('/', TABLES.length())) ? uploads : data;
-}
+    private List<WatchedStore> sharing(String location) {
+        return location.startsWith(UPLOADS, location.indexOf('/', TABLES.length())) ? uploads : data;
+    }
 
-private ObjectStore holder(String location) {
- if (location.startsWith(TABLES)) {
-   List<WatchedStore> sharing = sharing(location);
-   return sharing.get(sharing.size() == 1 ? 0 : dataStoreIndex(location, sharing.size()));
- }
- if (Locations.isUri(location)) {
+    private ObjectStore holder(String location) {
+        if (location.startsWith(TABLES)) {
+            List<WatchedStore> sharing = sharing(location);
+            return sharing.get(sharing.size() == 1 ? 0 : dataStoreIndex(location, sharing.size()));
+        }
+        if (Locations.isUri(location)) {
             return imports.storeOf(location);
         }
         return LOG_FOLDERS.stream().anyMatch(location::startsWith) ? log : main;
     }
 
     private static Optional<String> remoteHostOf(ObjectStore store) {
-        return (store instanceof WatchedStore watched ? watched.unwatched() : store) instanceof S3Store s3 ? s3.remoteHost() : Optional.empty();
+        return (store instanceof WatchedStore watched ? watched.unwatched() : store) instanceof S3Store s3
+                ? s3.remoteHost()
+                : Optional.empty();
     }
 
     /** Part of the stored format. The multiplication breaks up the patterns that a CRC gives to similar names. */

@@ -92,10 +92,11 @@ final class LayoutDescriptor {
     }
 
     static void checkClaim(StoreConfig config, Function<URI, ObjectStore> stores, URI address) {
- checkClaims(config, stores, false, address::equals);
-}
+        checkClaims(config, stores, false, address::equals);
+    }
 
-private static void checkClaims(StoreConfig config, Function<URI, ObjectStore> stores, boolean claim, Predicate<URI> included) {
+    private static void checkClaims(
+            StoreConfig config, Function<URI, ObjectStore> stores, boolean claim, Predicate<URI> included) {
         String mainClaim =
                 load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> unclaimed(config.main()));
         if (!mainClaim.endsWith(" main")) {
@@ -107,7 +108,9 @@ private static void checkClaims(StoreConfig config, Function<URI, ObjectStore> s
         List<URI> addresses = config.addresses();
         for (int i = 1; i < addresses.size(); i++) {
             URI address = addresses.get(i);
-if (!included.test(address)) { continue; }
+            if (!included.test(address)) {
+                continue;
+            }
             String expected = clusterId + (address.equals(config.log()) ? " log" : " data-" + i);
             if (claim) {
                 stores.apply(address).putIfAbsent(CLAIM, seal(expected));

@@ -65,10 +65,10 @@ public interface ObjectStore extends AutoCloseable {
     }
 
     default StoreHealth health() {
- return StoreHealth.UNWATCHED;
-}
+        return StoreHealth.UNWATCHED;
+    }
 
-/** For unique names only. */
+    /** For unique names only. */
     void put(String location, byte[] bytes);
 
     /** Returns false if the object exists, which may be through an earlier attempt of this very call. */

@@ -3,7 +3,6 @@ package io.tidemark.store;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -21,14 +20,15 @@ public final class Stores {
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
             StoreConfig layout = LayoutDescriptor.establish(config, stores);
-ClusterStore cluster = new ClusterStore(layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address));
-try {
- cluster.checkUploadStores();
-} catch (RuntimeException e) {
- cluster.close();
- throw e;
-}
-return cluster;
+            ClusterStore cluster =
+                    new ClusterStore(layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address));
+            try {
+                cluster.checkUploadStores();
+            } catch (RuntimeException e) {
+                cluster.close();
+                throw e;
+            }
+            return cluster;
         } catch (RuntimeException e) {
             opened.values().forEach(ObjectStore::close);
             throw e;

@@ -51,7 +51,8 @@ class ClusterStoreTest extends StoreContract {
 
     /** Sends no request. */
     private static List<String> apart(URI main, URI log, List<URI> uploads) {
-        try (ClusterStore store = new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain, address -> {})) {
+        try (ClusterStore store =
+                new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain, address -> {})) {
             return List.of("tables/t/work/x", "tables/t/uploads/x", "log/t/1", "s3://data/file", "file:///file")
                     .stream()
                     .filter(location -> store.placeOf(location) == Place.APART_FROM_INGEST)
@@ -144,20 +145,21 @@ class ClusterStoreTest extends StoreContract {
         assertFails(ErrorCode.INVALID, message, () -> Stores.open(wanted));
     }
 
+    @Test
+    void anUploadStoreThatIsAwayIsCheckedOnlyWhenItIsBack(@TempDir Path dir) {
+        URI away = dir.resolve("away").toUri();
+        StoreConfig layout = new StoreConfig(dir.resolve("main").toUri(), null, List.of(), List.of(away));
+        AtomicReference<TidemarkException> claim = new AtomicReference<>(ErrorCode.UNAVAILABLE.error("It is away"));
+        try (ClusterStore store = new ClusterStore(layout, Stores::openPlain, address -> {
+            throw claim.get();
+        })) {
+            store.checkUploadStores();
+            store.put("tables/t/work/a", new byte[1]);
+            assertThat(store.list("tables/t/work/", 9)).hasSize(1);
 
-@Test
-void anUploadStoreThatIsAwayIsCheckedOnlyWhenItIsBack(@TempDir Path dir) {
- URI away = dir.resolve("away").toUri();
- StoreConfig layout = new StoreConfig(dir.resolve("main").toUri(), null, List.of(), List.of(away));
- AtomicReference<TidemarkException> claim = new AtomicReference<>(ErrorCode.UNAVAILABLE.error("It is away"));
- try (ClusterStore store = new ClusterStore(layout, Stores::openPlain, address -> { throw claim.get(); })) {
-   store.checkUploadStores();
-   store.put("tables/t/work/a", new byte[1]);
-   assertThat(store.list("tables/t/work/", 9)).hasSize(1);
-
-   claim.set(new DamagedObjectException("layout/claim", "it was emptied"));
-   assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.get("tables/t/uploads/a"));
-   assertFails(ErrorCode.DAMAGED, "emptied", store::checkUploadStores);
- }
-}
+            claim.set(new DamagedObjectException("layout/claim", "it was emptied"));
+            assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.get("tables/t/uploads/a"));
+            assertFails(ErrorCode.DAMAGED, "emptied", store::checkUploadStores);
+        }
+    }
 }

@@ -8,6 +8,8 @@ import java.util.function.Supplier;
 /** Where a task writes: under its job's pin. */
 public record Output(String prefix) {
     public Supplier<String> names(NodeContext node, String extension) {
-        return () -> node.store().health().choose(() -> Spread.tagged(prefix + node.scheduler().uniqueName() + "." + extension), List::of);
+        return () -> node.store()
+                .health()
+                .choose(() -> Spread.tagged(prefix + node.scheduler().uniqueName() + "." + extension), List::of);
     }
 }

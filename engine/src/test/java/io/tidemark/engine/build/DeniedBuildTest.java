@@ -45,23 +45,34 @@ class DeniedBuildTest {
             }
         };
         try (SystemScheduler scheduler = new SystemScheduler();
-                Server server = new Server(node(scheduler, store, (_, message, _) -> message), "server", new ImportPolicy(List.of(), List.of()));
-                Worker worker = new Worker(node(scheduler, denying, (_, message, _) -> server.handle(message)), "worker", 1)) {
+                Server server = new Server(
+                        node(scheduler, store, (_, message, _) -> message),
+                        "server",
+                        new ImportPolicy(List.of(), List.of()));
+                Worker worker =
+                        new Worker(node(scheduler, denying, (_, message, _) -> server.handle(message)), "worker", 1)) {
             server.start();
             worker.start();
             Schema schema = Schemas.create(List.of(new ColumnDefinition("n", "long", false)), List.of());
-            TableSpec table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT)).spec();
-            String part = new PartWriter(store, scheduler).write(table, PartKind.ROWS, List.<Object[]>of(new Object[] {1L}).iterator());
+            TableSpec table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT))
+                    .spec();
+            String part = new PartWriter(store, scheduler)
+                    .write(
+                            table,
+                            PartKind.ROWS,
+                            List.<Object[]>of(new Object[] {1L}).iterator());
             server.execute("t", new Commit("r", List.of(part), List.of(), false));
 
             server.execute("t", new CreateIndex(new IndexPlanned("i", "i", List.of("n"), null, 0)));
 
-            await().atMost(Duration.ofMinutes(2)).until(() -> !server.index("t", "i").building());
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> !server.index("t", "i").building());
             assertThat(server.index("t", "i").reason()).contains(".parquet", "Access Denied");
         }
     }
 
     private static NodeContext node(Scheduler scheduler, ObjectStore store, Transport transport) {
-        return new NodeContext(scheduler, store, new ReadCache(scheduler, 0), transport, new SimpleMeterRegistry(), Settings.DEFAULT);
+        return new NodeContext(
+                scheduler, store, new ReadCache(scheduler, 0), transport, new SimpleMeterRegistry(), Settings.DEFAULT);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DeferredUpload extends Upload {
     private static final int MOST_MOVABLE_BYTES = 16 << 20;
 
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final ObjectStore store;
     private final CompletableFuture<String> location;
     private final ByteArrayOutputStream early = new ByteArrayOutputStream();
@@ -49,15 +49,15 @@ private final Scheduler scheduler;
     }
 
     /** All that was written, if none of it has gone to a store and another could take it. */
-Optional<byte[]> movable() {
- return upload == null && staysMovable(0) ? Optional.of(early.toByteArray()) : Optional.empty();
-}
+    Optional<byte[]> movable() {
+        return upload == null && staysMovable(0) ? Optional.of(early.toByteArray()) : Optional.empty();
+    }
 
-private boolean staysMovable(int more) {
- return store.health().hasChoice() && (long) early.size() + more <= MOST_MOVABLE_BYTES;
-}
+    private boolean staysMovable(int more) {
+        return store.health().hasChoice() && (long) early.size() + more <= MOST_MOVABLE_BYTES;
+    }
 
-private Upload opened() {
+    private Upload opened() {
         if (upload == null) {
             upload = store.upload(scheduler.await(location));
             upload.write(early.toByteArray(), 0, early.size());

@@ -6,7 +6,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ public final class MadeUpRows {
     public static final List<IndexSpec> INDEXES =
             List.of(new IndexSpec(1, Layout.HASH, List.of(UNIQUE)), new IndexSpec(2, Layout.SORTED, List.of(SKEWED)));
 
-    private final Random random = new Random(1);
+    private final SplittableRandom random = new SplittableRandom(1);
 
     public Stream<Object[]> next(int count) {
         return IntStream.range(0, count).mapToObj(row ->

@@ -54,13 +54,14 @@ public final class PartLoader {
     public Part load(TableSpec table, PartToken token) {
         if (!token.tableId().equals(table.id())) {
             throw ErrorCode.INVALID.error("Invalid part '" + token + "': it was uploaded to another table");
-}
-// A sidecar is read whole, and its sections are copied.
-return HeapGate.during(scheduler, 2 * token.sidecarSize(), "the keys and entries of a part", () -> read(table, token));
-}
+        }
+        // A sidecar is read whole, and its sections are copied.
+        return HeapGate.during(
+                scheduler, 2 * token.sidecarSize(), "the keys and entries of a part", () -> read(table, token));
+    }
 
-private Part read(TableSpec table, PartToken token) {
-try {
+    private Part read(TableSpec table, PartToken token) {
+        try {
             CompletableFuture<ParquetSource> footer = token.dataSize() == 0
                     ? null
                     : scheduler.fork(() -> parquet.inspectOwn(token.dataLocation(), token.dataSize()));

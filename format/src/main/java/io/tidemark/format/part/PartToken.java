@@ -20,11 +20,12 @@ import java.util.regex.Pattern;
  * @param writingTime about how long the part took to write, or zero. Background work yields when it rises.
  */
 public record PartToken(String tableId, UploadName name, long dataSize, long sidecarSize, Duration writingTime) {
-    private static final Pattern FORM =
-            Pattern.compile("p[12]\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,9}))?(?:\\.([0-9]{1,12}))?");
+    private static final Pattern FORM = Pattern.compile(
+            "p[12]\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,9}))?(?:\\.([0-9]{1,12}))?");
     private static final int SHOWN_CHARACTERS = 120;
 
-    public PartToken(String tableId, UploadName name, long dataSize, long sidecarSize) { this(tableId, name, dataSize, sidecarSize, Duration.ZERO);
+    public PartToken(String tableId, UploadName name, long dataSize, long sidecarSize) {
+        this(tableId, name, dataSize, sidecarSize, Duration.ZERO);
     }
 
     public static PartToken parse(String text) {
@@ -40,7 +41,7 @@ public record PartToken(String tableId, UploadName name, long dataSize, long sid
                 name.get(),
                 Long.parseLong(fields.group(3)),
                 Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")),
-Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(5), "0")), ChronoUnit.MICROS));
+                Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(5), "0")), ChronoUnit.MICROS));
     }
 
     PartToken writtenIn(Duration time) {
@@ -49,19 +50,20 @@ Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(5), "0")), Ch
 
     String dataLocation() {
         return location("parquet");
-}
+    }
 
-String sidecarLocation() {
- return location("part");
-}
+    String sidecarLocation() {
+        return location("part");
+    }
 
-private String location(String extension) {
- TablePaths paths = new TablePaths(tableId);
- return sidecarSize == 0 ? paths.uploads() + name + "." + extension : paths.upload(name, extension);
-}
+    private String location(String extension) {
+        TablePaths paths = new TablePaths(tableId);
+        return sidecarSize == 0 ? paths.uploads() + name + "." + extension : paths.upload(name, extension);
+    }
 
     @Override
     public String toString() {
-        return (sidecarSize == 0 ? "p1." : "p2.") + tableId + "." + name + "." + dataSize + (sidecarSize == 0 ? "" : "-" + sidecarSize) + "." + writingTime.toNanos() / 1000;
+        return (sidecarSize == 0 ? "p1." : "p2.") + tableId + "." + name + "." + dataSize
+                + (sidecarSize == 0 ? "" : "-" + sidecarSize) + "." + writingTime.toNanos() / 1000;
     }
 }

@@ -8,14 +8,12 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Place;
-import io.tidemark.store.Upload;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Uploads one part: its data file and, in parallel, its {@link Sidecar}. Safe to share between threads. */
 public final class PartWriter {
@@ -29,9 +27,9 @@ public final class PartWriter {
     private static final Duration MOST_OWN_TIME = Duration.ofMillis(50);
 
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
-private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable) {}
+    private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable) {}
 
-private final ObjectStore store;
+    private final ObjectStore store;
     private final Scheduler scheduler;
 
     public PartWriter(ObjectStore store, Scheduler scheduler) {
@@ -67,8 +65,9 @@ private final ObjectStore store;
         long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
         Placement placement = new Placement(store, scheduler);
-CompletableFuture<UploadName> name = table.thenApply(placement::choose);
-CompletableFuture<String> location = table.thenCombine(name, (spec, chosen) -> new TablePaths(spec.id()).upload(chosen, "parquet"));
+        CompletableFuture<UploadName> name = table.thenApply(placement::choose);
+        CompletableFuture<String> location =
+                table.thenCombine(name, (spec, chosen) -> new TablePaths(spec.id()).upload(chosen, "parquet"));
         // Each of the two objects is encoded and stored by one thread.
         // They meet only to pass on the rows and the file's size.
         CompletableFuture<Encoded> encoded = new CompletableFuture<>();
@@ -91,10 +90,11 @@ CompletableFuture<String> location = table.thenCombine(name, (spec, chosen) -> n
             }
             feed.end();
             forFile.end();
-            Optional<ParquetSource> data = Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
-Optional<byte[]> movable = upload.movable();
-encoded.complete(new Encoded(data, movable));
-Duration fileTime = file == null || movable.isPresent() ? Duration.ZERO : timed(upload::finish);
+            Optional<ParquetSource> data =
+                    Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
+            Optional<byte[]> movable = upload.movable();
+            encoded.complete(new Encoded(data, movable));
+            Duration fileTime = file == null || movable.isPresent() ? Duration.ZERO : timed(upload::finish);
             PartToken token = scheduler.await(stored);
             Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
             Duration most = store.placeOf(token.sidecarLocation()) == Place.THIS_MACHINE
@@ -108,18 +108,21 @@ Duration fileTime = file == null || movable.isPresent() ? Duration.ZERO : timed(
         }
     }
 
-    private PartToken storeSidecar(TableSpec table, UploadName name, SidecarBuilder builder, CompletableFuture<Encoded> encoded) {
- Sidecar alone = builder.finish(scheduler);
- Encoded file = scheduler.await(encoded);
- Sidecar complete = file.data().map(alone::beside).orElse(alone);
- byte[] sidecar = complete.encode();
- PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
- if (file.movable().isEmpty()) {
-   return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
- }
- long startNanos = scheduler.nanoTime();
- return new Placement(store, scheduler).put(table, token, file.movable().get(), sidecar).writtenIn(scheduler.since(startNanos));
-}
+    private PartToken storeSidecar(
+            TableSpec table, UploadName name, SidecarBuilder builder, CompletableFuture<Encoded> encoded) {
+        Sidecar alone = builder.finish(scheduler);
+        Encoded file = scheduler.await(encoded);
+        Sidecar complete = file.data().map(alone::beside).orElse(alone);
+        byte[] sidecar = complete.encode();
+        PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
+        if (file.movable().isEmpty()) {
+            return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
+        }
+        long startNanos = scheduler.nanoTime();
+        return new Placement(store, scheduler)
+                .put(table, token, file.movable().get(), sidecar)
+                .writtenIn(scheduler.since(startNanos));
+    }
 
     private Duration timed(Runnable request) {
         long startNanos = scheduler.nanoTime();

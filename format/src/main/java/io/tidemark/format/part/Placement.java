@@ -16,7 +16,10 @@ record Placement(ObjectStore store, Scheduler scheduler) {
 
     UploadName choose(TableSpec table) {
         TablePaths paths = new TablePaths(table.id());
-        return store.health().choose(() -> new UploadName(table.instant(), scheduler.uniqueName()), name -> List.of(paths.upload(name, "parquet"), paths.upload(name, "part")));
+        return store.health()
+                .choose(
+                        () -> new UploadName(table.instant(), scheduler.uniqueName()),
+                        name -> List.of(paths.upload(name, "parquet"), paths.upload(name, "part")));
     }
 
     /** Returns the token whose objects are all stored. Those of an abandoned attempt are garbage, as any uncommitted part is. */
@@ -36,7 +39,8 @@ record Placement(ObjectStore store, Scheduler scheduler) {
         }
         CompletableFuture<?> all = CompletableFuture.allOf(puts.values().toArray(CompletableFuture<?>[]::new));
         BooleanSupplier heldUp = () -> puts.entrySet().stream()
-                .anyMatch(put -> (!put.getValue().isDone() || put.getValue().isCompletedExceptionally()) && store.health().shouldPassOver(put.getKey()));
+                .anyMatch(put -> (!put.getValue().isDone() || put.getValue().isCompletedExceptionally())
+                        && store.health().shouldPassOver(put.getKey()));
         boolean done;
         do {
             done = scheduler.awaitDone(all, CHECK_INTERVAL);

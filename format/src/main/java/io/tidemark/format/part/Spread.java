@@ -19,7 +19,8 @@ public final class Spread {
         int start = location.lastIndexOf('/') + 1;
         String name = untagged(location.substring(start));
         byte[] stem = name.split("\\.", 2)[0].getBytes(StandardCharsets.UTF_8);
-        return location.substring(0, start) + HexFormat.of().toHexDigits((short) Envelope.checksum(stem, 0, stem.length)) + "_" + name;
+        return location.substring(0, start)
+                + HexFormat.of().toHexDigits((short) Envelope.checksum(stem, 0, stem.length)) + "_" + name;
     }
 
     /** Takes a name without its folder. Those from 0.1.0 have no tag. */

@@ -196,12 +196,16 @@ class PartTest {
                 real.dataLocation(),
                 "p1.t1/../t2." + real.name() + ".0",
                 "p1.t1." + real.name() + "/x.0",
-                new PartToken("t2", real.name(), real.dataSize(), real.sidecarSize()).toString(), new PartToken("t1", real.name(), 0, real.sidecarSize()).toString(), new PartToken("t1", real.name(), real.dataSize() - 1, real.sidecarSize()).toString())) {
+                new PartToken("t2", real.name(), real.dataSize(), real.sidecarSize()).toString(),
+                new PartToken("t1", real.name(), 0, real.sidecarSize()).toString(),
+                new PartToken("t1", real.name(), real.dataSize() - 1, real.sidecarSize()).toString())) {
             assertThatThrownBy(() -> load(TABLE, invalid))
                     .as(invalid)
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
         }
-        String younger = new PartToken("t1", new UploadName(8, real.name().unique()), real.dataSize(), real.sidecarSize()).toString();
+        String younger = new PartToken(
+                        "t1", new UploadName(8, real.name().unique()), real.dataSize(), real.sidecarSize())
+                .toString();
         assertThatThrownBy(() -> load(TABLE, younger)).hasFieldOrPropertyWithValue("code", ErrorCode.REFUSED);
     }
 
@@ -221,51 +225,67 @@ class PartTest {
     }
 
     @Test
-void aPartLeavesAStoreThatStopsAnswering() {
- CompletableFuture<String> stuck = new CompletableFuture<>();
- ObjectStore limping = new ForwardingStore(store) {
-   @Override
-   public void put(String location, byte[] bytes) {
-     if (location.endsWith(".parquet") && stuck.complete(location)) {
-       scheduler.await(new CompletableFuture<>());
-     }
-     super.put(location, bytes);
-   }
+    void aPartLeavesAStoreThatStopsAnswering() {
+        CompletableFuture<String> stuck = new CompletableFuture<>();
+        ObjectStore limping = new ForwardingStore(store) {
+            @Override
+            public void put(String location, byte[] bytes) {
+                if (location.endsWith(".parquet") && stuck.complete(location)) {
+                    scheduler.await(new CompletableFuture<>());
+                }
+                super.put(location, bytes);
+            }
 
-   @Override
-   public StoreHealth health() {
-     return new StoreHealth() {
-       @Override
-       public boolean hasChoice() { return true; }
+            @Override
+            public StoreHealth health() {
+                return new StoreHealth() {
+                    @Override
+                    public boolean hasChoice() {
+                        return true;
+                    }
 
-       @Override
-       public boolean shouldPassOver(String location) { return location.equals(stuck.getNow("")); }
-     };
-   }
- };
+                    @Override
+                    public boolean shouldPassOver(String location) {
+                        return location.equals(stuck.getNow(""));
+                    }
+                };
+            }
+        };
 
- Part part = load(TABLE, new PartWriter(limping, scheduler).write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L})));
+        Part part =
+                load(TABLE, new PartWriter(limping, scheduler).write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L
+                        })));
 
- assertThat(part.data().location()).isNotEqualTo(stuck.join());
- assertThat(positions(part, BY_ID, 1L)).containsExactly(0);
-}
+        assertThat(part.data().location()).isNotEqualTo(stuck.join());
+        assertThat(positions(part, BY_ID, 1L)).containsExactly(0);
+    }
 
-@Test
-void namesDoNotRiseInOrderAndThoseOfOlderWritersStillLoad() {
- List<PartToken> tokens = IntStream.range(0, 20).mapToObj(i -> PartToken.parse(writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L})))).toList();
- TablePaths paths = new TablePaths(TABLE.id());
- assertThat(tokens.stream().map(token -> token.dataLocation().charAt(paths.uploads().length())).distinct()).hasSizeGreaterThan(3);
- assertThat(paths.pinOf(Spread.tagged(paths.workPrefix(12) + "a.run"))).hasValue(12);
+    @Test
+    void namesDoNotRiseInOrderAndThoseOfOlderWritersStillLoad() {
+        List<PartToken> tokens = IntStream.range(0, 20)
+                .mapToObj(i -> PartToken.parse(writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L}))))
+                .toList();
+        TablePaths paths = new TablePaths(TABLE.id());
+        assertThat(tokens.stream()
+                        .map(token ->
+                                token.dataLocation().charAt(paths.uploads().length()))
+                        .distinct())
+                .hasSizeGreaterThan(3);
+        assertThat(paths.pinOf(Spread.tagged(paths.workPrefix(12) + "a.run"))).hasValue(12);
 
- PartToken token = tokens.get(0);
- String stem = paths.uploads() + token.name();
- store.put(stem + ".parquet", store.get(token.dataLocation()));
- store.put(stem + ".part", store.get(token.sidecarLocation()));
- assertThat(load(TABLE, "p1.t1." + token.name() + "." + token.dataSize() + ".900").data().location()).isEqualTo(stem + ".parquet");
- assertThat(List.of(stem + ".part", token.sidecarLocation())).allSatisfy(location -> assertThat(paths.uploadOf(location)).contains(token.name()));
-}
+        PartToken token = tokens.get(0);
+        String stem = paths.uploads() + token.name();
+        store.put(stem + ".parquet", store.get(token.dataLocation()));
+        store.put(stem + ".part", store.get(token.sidecarLocation()));
+        assertThat(load(TABLE, "p1.t1." + token.name() + "." + token.dataSize() + ".900")
+                        .data()
+                        .location())
+                .isEqualTo(stem + ".parquet");
+        assertThat(List.of(stem + ".part", token.sidecarLocation()))
+                .allSatisfy(location -> assertThat(paths.uploadOf(location)).contains(token.name()));
+    }
 
-private Part load(TableSpec table, String token) {
+    private Part load(TableSpec table, String token) {
         return new PartLoader(store, scheduler, parquet).load(table, PartToken.parse(token));
     }
 

@@ -30,9 +30,15 @@ final class Mutations {
                     "The sequencer checks the boundary after each put",
                     "Reply without that check",
                     new Edit("Sequencer", "Optional.of(log.trusts(slot))", "Optional.of(true)")),
-            new Mutation("overdue-put", "An overdue log put counts only once one of its copies is answered", "Take it for won",
- new Edit("Sequencer", "first = first.applyToEither(scheduler.fork(put), answer -> answer);", "first = CompletableFuture.completedFuture(Optional.of(true));")),
-new Mutation(
+            new Mutation(
+                    "overdue-put",
+                    "An overdue log put counts only once one of its copies is answered",
+                    "Take it for won",
+                    new Edit(
+                            "Sequencer",
+                            "first = first.applyToEither(scheduler.fork(put), answer -> answer);",
+                            "first = CompletableFuture.completedFuture(Optional.of(true));")),
+            new Mutation(
                     "follower-boundary",
                     "Followers check the boundary before they trust a slot or its absence",
                     "Follow without that check",

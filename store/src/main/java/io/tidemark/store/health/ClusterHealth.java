@@ -33,13 +33,20 @@ public final class ClusterHealth implements StoreHealth {
      * @param groups the stores among which a name chooses
      * @param vital those that no other can stand in for
      */
-    public ClusterHealth(Scheduler scheduler, List<WatchedStore> stores, List<List<WatchedStore>> groups, List<WatchedStore> vital, Function<String, ObjectStore> holder) {
+    public ClusterHealth(
+            Scheduler scheduler,
+            List<WatchedStore> stores,
+            List<List<WatchedStore>> groups,
+            List<WatchedStore> vital,
+            Function<String, ObjectStore> holder) {
         this.scheduler = scheduler;
         this.holder = holder;
         stores.forEach(store -> members.add(new Member(store, vital.contains(store))));
         for (Member member : members) {
             members.stream()
-                    .filter(other -> !other.equals(member) && groups.stream().anyMatch(group -> group.contains(member.store) && group.contains(other.store)))
+                    .filter(other -> !other.equals(member)
+                            && groups.stream()
+                                    .anyMatch(group -> group.contains(member.store) && group.contains(other.store)))
                     .forEach(member.peers::add);
         }
     }
@@ -55,7 +62,10 @@ public final class ClusterHealth implements StoreHealth {
             return false;
         }
         ObjectStore store = holder.apply(location);
-        return members.stream().anyMatch(member -> member.store.equals(store) && member.limps() && member.peers.stream().anyMatch(peer -> !peer.limps()));
+        return members.stream()
+                .anyMatch(member -> member.store.equals(store)
+                        && member.limps()
+                        && member.peers.stream().anyMatch(peer -> !peer.limps()));
     }
 
     @Override
@@ -65,7 +75,11 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public boolean isQuick(int store) {
-        return members.get(store).store.probe().filter(time -> time.compareTo(QUICK) < 0).isPresent();
+        return members.get(store)
+                .store
+                .probe()
+                .filter(time -> time.compareTo(QUICK) < 0)
+                .isPresent();
     }
 
     private static boolean isFarSlower(Duration time, Duration other) {
@@ -105,18 +119,26 @@ public final class ClusterHealth implements StoreHealth {
 
         synchronized Optional<Ailment> ailment() {
             Optional<Ailment> ailment = store.lastingTrouble()
-                    .map(trouble -> new Ailment(members.indexOf(this), "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ") + trouble.problem(), vital && trouble.failing()));
+                    .map(trouble -> new Ailment(
+                            members.indexOf(this),
+                            "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
+                                    + trouble.problem(),
+                            vital && trouble.failing()));
             limps();
             if (ailment.isPresent() != reported) {
                 reported = ailment.isPresent();
-                ailment.ifPresentOrElse(found -> LOG.warn("{}", found.problem()), () -> LOG.info("The store {} works again", store.uriOf("")));
+                ailment.ifPresentOrElse(
+                        found -> LOG.warn("{}", found.problem()),
+                        () -> LOG.info("The store {} works again", store.uriOf("")));
             }
             return ailment;
         }
 
         private boolean lagsBehind() {
             return store.usualWrite()
-                    .filter(own -> wellPeers().flatMap(peer -> peer.usualWrite().stream()).anyMatch(other -> isFarSlower(own, other)))
+                    .filter(own -> wellPeers()
+                            .flatMap(peer -> peer.usualWrite().stream())
+                            .anyMatch(other -> isFarSlower(own, other)))
                     .isPresent();
         }
 
@@ -127,7 +149,11 @@ public final class ClusterHealth implements StoreHealth {
         private boolean isWell() {
             return store.probe()
                     .filter(own -> own.compareTo(Outstanding.LATE) < 0)
-                    .filter(own -> wellPeers().findFirst().flatMap(WatchedStore::probe).filter(other -> isFarSlower(own, other)).isEmpty())
+                    .filter(own -> wellPeers()
+                            .findFirst()
+                            .flatMap(WatchedStore::probe)
+                            .filter(other -> isFarSlower(own, other))
+                            .isEmpty())
                     .isPresent();
         }
 

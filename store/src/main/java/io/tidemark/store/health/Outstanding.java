@@ -81,8 +81,12 @@ final class Outstanding {
         if (bad.size() < 2 || scheduler.since(bad.get(0).startNanos).compareTo(LASTING) < 0) {
             return Optional.empty();
         }
-        Optional<String> failure = bad.stream().map(request -> request.failure).filter(Objects::nonNull).reduce((first, last) -> last);
-        boolean failing = bad.stream().noneMatch(request -> request.answered) && (failure.isPresent() || bad.get(0).age().compareTo(HOPELESS) >= 0);
+        Optional<String> failure = bad.stream()
+                .map(request -> request.failure)
+                .filter(Objects::nonNull)
+                .reduce((first, last) -> last);
+        boolean failing = bad.stream().noneMatch(request -> request.answered)
+                && (failure.isPresent() || bad.get(0).age().compareTo(HOPELESS) >= 0);
         return Optional.of(new Trouble(failure.orElse("Its requests take seconds"), failing));
     }
 }

@@ -56,20 +56,22 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     @Override
-protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
- // Listings and deletes take as long as they are large, which nobody knows beforehand.
- return kind == RequestKind.GET || kind == RequestKind.STAT ? watch(reads, 0, checked(request)) : checked(request).get();
-}
+    protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        // Listings and deletes take as long as they are large, which nobody knows beforehand.
+        return kind == RequestKind.GET || kind == RequestKind.STAT
+                ? watch(reads, 0, checked(request))
+                : checked(request).get();
+    }
 
-@Override
-protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
- return switch (kind) {
-   case READ -> watch(reads, bytes, checked(request));
-   case PUT, UPLOAD -> watch(writes, bytes, checked(request));
-   case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(request));
-   default -> super.around(kind, bytes, request);
- };
-}
+    @Override
+    protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+        return switch (kind) {
+            case READ -> watch(reads, bytes, checked(request));
+            case PUT, UPLOAD -> watch(writes, bytes, checked(request));
+            case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(request));
+            default -> super.around(kind, bytes, request);
+        };
+    }
 
     /** How long a small write and a read take, or nothing if they fail. */
     Optional<Duration> probe() {
@@ -88,12 +90,15 @@ protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
     }
 
     Optional<Outstanding.Trouble> lastingTrouble() {
-        return kinds().flatMap(kind -> kind.lastingTrouble().stream()).max(Comparator.comparing(Outstanding.Trouble::failing));
+        return kinds().flatMap(kind -> kind.lastingTrouble().stream())
+                .max(Comparator.comparing(Outstanding.Trouble::failing));
     }
 
     /** The median of the last few, so that one slow write means nothing. */
     synchronized Optional<Duration> usualWrite() {
-        return writeTimes.size() < 3 ? Optional.empty() : writeTimes.stream().sorted().skip((writeTimes.size() - 1) / 2).findFirst();
+        return writeTimes.size() < 3
+                ? Optional.empty()
+                : writeTimes.stream().sorted().skip((writeTimes.size() - 1) / 2).findFirst();
     }
 
     synchronized void forget() {

@@ -27,16 +27,16 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     /** For the requests whose size is known beforehand. */
-protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
- return around(kind, request, result -> bytes);
-}
+    protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+        return around(kind, request, result -> bytes);
+    }
 
-@Override
-public StoreHealth health() {
- return inner.health();
-}
+    @Override
+    public StoreHealth health() {
+        return inner.health();
+    }
 
-/** The store that takes the requests for one object. */
+    /** The store that takes the requests for one object. */
     protected ObjectStore holder(String location) {
         return inner;
     }
@@ -129,6 +129,9 @@ public StoreHealth health() {
     }
 
     private void run(RequestKind kind, long bytes, Runnable request) {
-        around(kind, bytes, () -> { request.run(); return true; });
+        around(kind, bytes, () -> {
+            request.run();
+            return true;
+        });
     }
 }

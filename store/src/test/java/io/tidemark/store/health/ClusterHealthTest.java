@@ -42,23 +42,39 @@ class ClusterHealthTest {
     private long nanos;
     private final Scheduler clock = new Scheduler() {
         @Override
-        public long nowMillis() { return 0; }
+        public long nowMillis() {
+            return 0;
+        }
 
         @Override
-        public long nanoTime() { return nanos; }
+        public long nanoTime() {
+            return nanos;
+        }
 
         @Override
-        public RandomGenerator random() { return ThreadLocalRandom.current(); }
+        public RandomGenerator random() {
+            return ThreadLocalRandom.current();
+        }
 
         @Override
-        public <T> CompletableFuture<T> fork(Supplier<T> work) { return CompletableFuture.completedFuture(work.get()); }
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return CompletableFuture.completedFuture(work.get());
+        }
 
         @Override
-        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) { return future.isDone(); }
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            return future.isDone();
+        }
     };
     private final List<Shaky> stores = List.of(new Shaky(), new Shaky(), new Shaky());
-    private final List<WatchedStore> watched = stores.stream().map(store -> new WatchedStore(store, clock, null)).toList();
-    private final StoreHealth health = new ClusterHealth(clock, watched, List.of(watched.subList(1, 3)), watched.subList(0, 1), name -> watched.get(Integer.parseInt(name)));
+    private final List<WatchedStore> watched =
+            stores.stream().map(store -> new WatchedStore(store, clock, null)).toList();
+    private final StoreHealth health = new ClusterHealth(
+            clock,
+            watched,
+            List.of(watched.subList(1, 3)),
+            watched.subList(0, 1),
+            name -> watched.get(Integer.parseInt(name)));
 
     @Test
     void aStoreTenTimesSlowerIsPassedOverUntilAProbeFindsItWell() {
@@ -66,9 +82,13 @@ class ClusterHealthTest {
         write(1, 3);
         write(2, 3);
 
-        assertThat(Stream.generate(() -> health.choose(() -> "" + clock.random().nextInt(1, 3), List::of)).limit(50)).containsOnly("2");
+        assertThat(Stream.generate(() -> health.choose(() -> "" + clock.random().nextInt(1, 3), List::of))
+                        .limit(50))
+                .containsOnly("2");
         pass(600_000);
-        assertThat(health.shouldPassOver("1")).as("a writer that comes back much later").isTrue();
+        assertThat(health.shouldPassOver("1"))
+                .as("a writer that comes back much later")
+                .isTrue();
         assertThat(health.ailments()).isEmpty();
 
         stores.get(1).millis = 5;
@@ -104,7 +124,10 @@ class ClusterHealthTest {
         pass(4000);
         watched.get(0).stat("key");
         health.ailments();
-        assertThat(health.ailments()).allMatch(ailment -> ailment.problem().contains("No space left")).extracting(Ailment::crippling).containsExactly(true, false);
+        assertThat(health.ailments())
+                .allMatch(ailment -> ailment.problem().contains("No space left"))
+                .extracting(Ailment::crippling)
+                .containsExactly(true, false);
         assertThat(health.isQuick(0)).isFalse();
 
         stores.forEach(store -> store.full = false);

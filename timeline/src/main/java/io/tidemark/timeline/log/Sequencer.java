@@ -36,8 +36,8 @@ public final class Sequencer implements AutoCloseable {
     private static final int MAX_BATCH_CHANGES = 1024;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration PUT_LIMIT = Duration.ofSeconds(1);
-private static final int PUT_BYTES_PER_MILLI = 5000;
-private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
+    private static final int PUT_BYTES_PER_MILLI = 5000;
+    private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
 
     private record Request(Change change, @Nullable String caller, CompletableFuture<Outcome> reply) {}
 
@@ -230,8 +230,11 @@ private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
         long slot = head.slot() + 1;
         byte[] bytes = TableLog.encode(batch);
         // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
-        boolean won = persistently(() -> firstAnswer(PUT_LIMIT.plusMillis(bytes.length / PUT_BYTES_PER_MILLI), () -> log.tryWrite(slot, bytes)
- ? Optional.of(true) : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
+        boolean won = persistently(() -> firstAnswer(
+                PUT_LIMIT.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
+                () -> log.tryWrite(slot, bytes)
+                        ? Optional.of(true)
+                        : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
         if (!won || !persistently(() -> Optional.of(log.trusts(slot)))) {
             return false;
         }
@@ -242,16 +245,18 @@ private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
     }
 
     /** Sends another copy of an overdue put, at ever longer intervals. All hold the same bytes, so any answer will do. */
-private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> put) {
- CompletableFuture<Optional<Boolean>> first = scheduler.fork(put);
- for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
-   if (ended.isDone()) { return Optional.empty(); }
-   first = first.applyToEither(scheduler.fork(put), answer -> answer);
- }
- return scheduler.await(first);
-}
+    private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> put) {
+        CompletableFuture<Optional<Boolean>> first = scheduler.fork(put);
+        for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
+            if (ended.isDone()) {
+                return Optional.empty();
+            }
+            first = first.applyToEither(scheduler.fork(put), answer -> answer);
+        }
+        return scheduler.await(first);
+    }
 
-/** Asks until the store gives an answer, or returns false once closed. */
+    /** Asks until the store gives an answer, or returns false once closed. */
     private boolean persistently(Supplier<Optional<Boolean>> question) {
         while (!ended.isDone()) {
             try {

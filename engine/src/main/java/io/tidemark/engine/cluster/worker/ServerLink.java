@@ -101,8 +101,7 @@ final class ServerLink {
 
     private void runAndReport(Message.Assignment assignment) {
         try {
-            Supplier<Result> work = () -> Result.of(
-                    () -> lifetime.excusedAtEnd(() -> run(assignment)));
+            Supplier<Result> work = () -> Result.of(() -> lifetime.excusedAtEnd(() -> run(assignment)));
             report(new Message.Report(
                     worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
         } finally {
@@ -111,15 +110,15 @@ final class ServerLink {
     }
 
     /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
-private Object run(Message.Assignment assignment) {
- try {
-   return lanes.run(url, assignment.lane(), decode(assignment)::run);
- } catch (DeniedException e) {
-   throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
- }
-}
+    private Object run(Message.Assignment assignment) {
+        try {
+            return lanes.run(url, assignment.lane(), decode(assignment)::run);
+        } catch (DeniedException e) {
+            throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
+        }
+    }
 
-private Task<?> decode(Message.Assignment assignment) {
+    private Task<?> decode(Message.Assignment assignment) {
         try {
             return Smile.read(assignment.task(), Task.class);
         } catch (TidemarkException e) {
