@@ -63,6 +63,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void aNativeCommitDoesNotPassThroughTheIcebergModule() {
+        noClasses()
+                .that()
+                .haveSimpleName("WriteRoutes")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.tidemark.iceberg..")
+                .check(CLASSES);
+    }
+
+    @Test
     void theEngineHasNoCycles() {
         slices().matching("io.tidemark.engine.(**)")
                 .should()

@@ -119,12 +119,16 @@ class JavaWriteTest {
     }
 
     private static double refusals(URI server) throws IOException {
-        try (InputStream metrics = server.resolve("/metrics").toURL().openStream()) {
-            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.matches("tidemark_http_requests_seconds_count.*iceberg.*503.*"))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
+        return get(server, "/metrics")
+                .lines()
+                .filter(line -> line.matches("tidemark_http_requests_seconds_count.*iceberg.*503.*"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    private static String get(URI server, String path) throws IOException {
+        try (InputStream body = server.resolve(path).toURL().openStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 
@@ -249,6 +253,18 @@ class JavaWriteTest {
                     .contains("is-committed");
         }
         assertThat(cluster.scan("confirmed")).hasSize(1);
+    }
+
+    @Test
+    void commitsHaveTheirOwnMetricAndCountInTheTablesLatency() throws IOException {
+        Table table = create("measured", Map.of());
+        table.newAppend().appendFile(file(table, 1, "a")).commit();
+        URI server = URI.create(cluster.url(0));
+        String route = "/iceberg/v1/{prefix}/namespaces/{namespace}/tables/{table}";
+        assertThat(get(server, "/metrics")).contains("\"POST " + route + "\"", "\"GET " + route + "\"");
+        await().untilAsserted(() -> assertThat(Json.parse(get(server, "/v1/tables/measured/commit-latency"))
+                        .get("points"))
+                .isNotEmpty());
     }
 
     @Test

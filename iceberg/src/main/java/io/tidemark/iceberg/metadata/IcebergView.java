@@ -3,20 +3,16 @@ package io.tidemark.iceberg.metadata;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.format.parquet.Binding;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -33,9 +29,6 @@ import org.apache.iceberg.types.Conversions;
  * columns in its path. Iceberg can only say that with identity partitions, so each such set of columns has a spec.
  */
 public final class IcebergView {
-    /** The table property that lists those sets of column ids, as in {@code 3,4;3}. */
-    public static final String PATH_COLUMNS = "tidemark.path-columns";
-
     private final Schema schema;
     private final org.apache.iceberg.Schema icebergSchema;
     private final Map<Set<Integer>, PartitionSpec> specsByColumns = new LinkedHashMap<>();
@@ -44,23 +37,7 @@ public final class IcebergView {
         this.schema = schema;
         this.icebergSchema = IcebergSchemas.toIceberg(schema, properties);
         specsByColumns.put(Set.of(), PartitionSpec.builderFor(icebergSchema).build());
-        Pattern.compile(";")
-                .splitAsStream(properties.getOrDefault(PATH_COLUMNS, ""))
-                .filter(ids -> !ids.isEmpty())
-                .forEach(ids -> addSpec(
-                        Arrays.stream(ids.split(",")).map(Integer::valueOf).toList()));
-    }
-
-    /** The value of {@link #PATH_COLUMNS} once these files are added. */
-    public static String pathColumnsOf(String before, Stream<Binding> bindings) {
-        Stream<String> added = bindings.map(binding -> binding.constants().keySet().stream()
-                .sorted()
-                .map(String::valueOf)
-                .collect(Collectors.joining(",")));
-        return Stream.concat(Arrays.stream(before.split(";")), added)
-                .filter(ids -> !ids.isEmpty())
-                .distinct()
-                .collect(Collectors.joining(";"));
+        PathColumns.of(properties).forEach(this::addSpec);
     }
 
     public Schema schema() {

@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.metadata;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
@@ -62,7 +63,7 @@ public final class ServedProperties {
     }
 
     public static void checkRemovable(TableHeader header, String name) {
-        if (fixed(header).containsKey(name) || name.equals(IcebergView.PATH_COLUMNS)) {
+        if (fixed(header).containsKey(name) || name.equals(PathColumns.PROPERTY)) {
             throw ErrorCode.INVALID.error("Cannot remove the table property " + name + ": it is fixed");
         }
     }

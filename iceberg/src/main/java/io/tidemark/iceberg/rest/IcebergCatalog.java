@@ -21,16 +21,14 @@ import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.TableHeader;
-import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class IcebergCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(IcebergCatalog.class);
 
-    private static final Pattern PATH =
-            Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
-                    + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
+    private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
     private record Call(
             Identifier id, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body, Caller caller) {
@@ -132,30 +128,48 @@ public final class IcebergCatalog {
         }
     }
 
+    /** The path with its names taken out, if the catalog answers it. */
+    public Optional<String> templateOf(String method, String path) {
+        if (OTHER_ROUTES.contains(method + " " + path)) {
+            return Optional.of(path);
+        }
+        return CatalogPath.parse(path)
+                .flatMap(parsed -> endpointOf(method, parsed))
+                .map(Endpoint::path);
+    }
+
+    /** The table, if a request that succeeded was a commit. */
+    public Optional<String> committedTo(String method, String path) {
+        return CatalogPath.parse(path)
+                .filter(parsed -> endpointOf(method, parsed).equals(Optional.of(Endpoint.V1_UPDATE_TABLE)))
+                .map(parsed -> parsed.id().table());
+    }
+
+    private Optional<Endpoint> endpointOf(String method, CatalogPath path) {
+        String template = path.template();
+        return routes.keySet().stream()
+                .filter(endpoint ->
+                        endpoint.httpMethod().equals(method) && endpoint.path().equals(template))
+                .findFirst();
+    }
+
     private Reply route(String method, String path, Call call) {
-        Matcher parts = PATH.matcher(path);
-        if (!parts.matches()) {
+        CatalogPath parsed = CatalogPath.parse(path).orElse(null);
+        if (parsed == null) {
             return unsupported(method, path);
         }
-        String namespace = parts.group("namespace");
-        String table = parts.group("table");
-        Identifier id =
-                namespace == null ? call.id : new Identifier(decode(namespace), table == null ? "" : decode(table));
+        Identifier id = parsed.id();
         if (!namespaces.exists(id.namespace())) {
-            return table != null && method.equals("GET")
+            return parsed.table() != null && method.equals("GET")
                     ? Reply.error(noSuchTable(id))
                     : NamespaceRoutes.missing(id.namespace());
         }
-        String template = "/v1/{prefix}/namespaces" + (namespace == null ? "" : "/{namespace}")
-                + (table == null ? "" : "/tables/{table}") + Objects.requireNonNullElse(parts.group("rest"), "");
-        Function<Call, Reply> route = routes.get(Json.read("method", () -> Endpoint.create(method, template)));
-        ClientKind client = parts.group("prefix") == null
-                ? call.client
-                : ClientKind.WAREHOUSES.getOrDefault(parts.group("prefix"), call.client);
-        if (route == null) {
-            return unsupported(method, path);
-        }
-        return inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body, call.caller));
+        ClientKind client = Objects.requireNonNullElse(parsed.warehouse(), call.client);
+        return endpointOf(method, parsed)
+                .map(routes::get)
+                .map(route ->
+                        inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body, call.caller)))
+                .orElseGet(() -> unsupported(method, path));
     }
 
     /** Clients know these two errors by their text. */
@@ -265,9 +279,5 @@ public final class IcebergCatalog {
                 406,
                 "UnsupportedOperationException",
                 "Cannot answer " + method + " " + path + ": the catalog does not support it");
-    }
-
-    private static String decode(String segment) {
-        return Json.read("path", () -> URLDecoder.decode(segment, StandardCharsets.UTF_8));
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.transfer;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;

@@ -9,13 +9,13 @@ import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
-import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
@@ -56,11 +56,10 @@ public final class Importer {
                 foreign.schema(),
                 foreign.lastColumnId(),
                 request.properties());
-        String pathColumns =
-                IcebergView.pathColumnsOf("", foreign.files().stream().map(ForeignTable.File::binding));
+        String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
         TableHeader header = pathColumns.isEmpty()
                 ? plain
-                : plain.withProperties(plain.properties().plus(IcebergView.PATH_COLUMNS, pathColumns));
+                : plain.withProperties(plain.properties().plus(PathColumns.PROPERTY, pathColumns));
         List<Command> first = foreign.files().isEmpty() ? List.of() : List.of(commitOf(header, foreign.files()));
         TableState state = server.createTable(vacancy, header, first);
         return state.snapshots().isEmpty() ? state.instant() : state.snapshots().firstKey();

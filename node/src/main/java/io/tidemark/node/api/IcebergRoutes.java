@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Reply;
@@ -9,12 +10,13 @@ import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.node.metrics.CommitLatencies;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /** Hands everything below {@code /iceberg} to the catalog, whose clients expect errors in a shape of their own. */
-public record IcebergRoutes(IcebergCatalog catalog) {
+public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLatencies latencies) {
     private static final String PREFIX = "/iceberg";
 
     List<Route> routes() {
@@ -34,10 +36,17 @@ public record IcebergRoutes(IcebergCatalog catalog) {
 
     private void handle(Exchange exchange) throws IOException {
         String path = exchange.rawPath().substring(PREFIX.length());
+        catalog.templateOf(exchange.method(), path).ifPresent(template -> exchange.countUnder(PREFIX + template));
         byte[] body = exchange.bodyBytes();
         exchange.require(IcebergAccess.neededFor(exchange.method(), path, body));
+        long startMillis = clock.nowMillis();
+        long startNanos = clock.nanoTime();
         Reply reply = catalog.handle(
                 exchange.method(), path, exchange.query(), exchange.headers(), body, exchange::clientWaiting);
+        if (reply.status() == 200) {
+            catalog.committedTo(exchange.method(), path)
+                    .ifPresent(table -> latencies.record(table, startMillis, clock.since(startNanos)));
+        }
         exchange.setStatus(reply.status());
         reply.headers().forEach(exchange::setHeader);
         if (reply.body().length > 0) {

@@ -2,8 +2,8 @@ package io.tidemark.node.api;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.iceberg.rest.IcebergCatalog;
-import io.tidemark.iceberg.transfer.NewPartitions;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
@@ -30,7 +30,8 @@ public record ServerApi(
                                 .routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
-                        new IcebergRoutes(new IcebergCatalog(context, server, imports)).routes(),
+                        new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
+                                .routes(),
                         new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
                         List.of(
                                 Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store)

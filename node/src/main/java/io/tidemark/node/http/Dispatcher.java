@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each request past the guard and the limits to its route. */
 final class Dispatcher extends Handler.Abstract {
+    static final String ROUTE_NAME = "tidemark.route";
+
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000)
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
@@ -74,12 +76,12 @@ final class Dispatcher extends Handler.Abstract {
                     request,
                     response,
                     new Visit(request, match.route().open() ? Principal.STRANGER : guard.identify(request)));
-            record(request, new Outcome(name, response.getStatus()));
+            record(request, name, response.getStatus());
             callback.succeeded();
         } catch (IOException | RuntimeException | StackOverflowError e) {
             TidemarkException error = Failures.classify(e);
             ErrorStyle.Reply reply = Failures.replyTo(request, error, errors);
-            record(request, new Outcome(name, reply.status()));
+            record(request, name, reply.status());
             Failures.report(response, error, reply, callback);
         }
         return true;
@@ -131,7 +133,8 @@ final class Dispatcher extends Handler.Abstract {
         }
     }
 
-    private void record(Request request, Outcome outcome) {
+    private void record(Request request, String route, int status) {
+        Outcome outcome = new Outcome(request.getAttribute(ROUTE_NAME) instanceof String own ? own : route, status);
         timers.computeIfAbsent(
                         outcome,
                         _ -> Timer.builder("tidemark.http.requests")

@@ -62,6 +62,11 @@ public final class Exchange {
         return Request.getRemoteAddr(request);
     }
 
+    /** Lets a route that serves a whole protocol tell its requests apart in the metrics. */
+    public void countUnder(String pathTemplate) {
+        request.setAttribute(Dispatcher.ROUTE_NAME, method() + " " + pathTemplate);
+    }
+
     public String rawPath() {
         return request.getHttpURI().getPath();
     }

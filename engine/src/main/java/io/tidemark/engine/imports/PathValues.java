@@ -1,4 +1,4 @@
-package io.tidemark.iceberg.transfer;
+package io.tidemark.engine.imports;
 
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.footer.FileField;
@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** What the {@code name=value} folders in a file's path say, as Hive and Spark write them. */
-record PathValues(Map<String, String> byName) {
-    static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+public record PathValues(Map<String, String> byName) {
+    public static final String NULL = "__HIVE_DEFAULT_PARTITION__";
 
-    static PathValues below(String folder, String location) {
+    public static PathValues below(String folder, String location) {
         String below = location.startsWith(folder) ? location.substring(folder.length()) : "";
         List<String> names = List.of((Locations.isFileUri(location) ? unescape(below) : below).split("/"));
         Map<String, String> values = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ record PathValues(Map<String, String> byName) {
     }
 
     /** A column that the file itself holds comes from there. */
-    Binding bind(Schema schema, List<FileField> fields) {
+    public Binding bind(Schema schema, List<FileField> fields) {
         Map<Integer, String> constants = new TreeMap<>();
         byName.forEach((name, value) -> {
             if (!value.equals(NULL)

@@ -1,4 +1,4 @@
-package io.tidemark.iceberg.transfer;
+package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
@@ -8,7 +8,6 @@ import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.SnapshotTerms;
@@ -20,6 +19,8 @@ import java.util.Map;
 
 /** Lets the files of a later commit keep columns in their paths, as those of an imported folder do. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
+    private static final int PARALLEL_READS = 32;
+
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
     public List<String> filesAt(String place, String name) {
         List<String> files = policy.expand(context.store(), place);
@@ -66,7 +67,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<ParquetSource> sources = context.scheduler()
                 .map(
                         files,
-                        Importer.PARALLEL_READS,
+                        PARALLEL_READS,
                         file -> parquet.inspect(
                                 file,
                                 table.schema(),
@@ -81,13 +82,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     private void declare(TableState table, List<ParquetSource> sources) {
-        String before = table.header().properties().getOrDefault(IcebergView.PATH_COLUMNS, "");
-        String after = IcebergView.pathColumnsOf(before, sources.stream().map(ParquetSource::binding));
+        String before = table.header().properties().getOrDefault(PathColumns.PROPERTY, "");
+        String after = PathColumns.adding(before, sources.stream().map(ParquetSource::binding));
         if (!after.equals(before)) {
             // Bound to the instant that it was worked out from, so that it cannot undo another commit's addition.
             server.execute(
                     table,
-                    new AlterTable(new TableAltered(null, Map.of(IcebergView.PATH_COLUMNS, after), List.of()))
+                    new AlterTable(new TableAltered(null, Map.of(PathColumns.PROPERTY, after), List.of()))
                             .asOf(table::instant));
         }
     }

@@ -1,0 +1,34 @@
+package io.tidemark.engine.imports;
+
+import io.tidemark.format.parquet.Binding;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The sets of columns that a table's files keep in their paths. A table property lists their ids, as in {@code 3,4;3}. */
+public final class PathColumns {
+    public static final String PROPERTY = "tidemark.path-columns";
+
+    private PathColumns() {}
+
+    public static List<List<Integer>> of(Map<String, String> properties) {
+        return Arrays.stream(properties.getOrDefault(PROPERTY, "").split(";"))
+                .filter(ids -> !ids.isEmpty())
+                .map(ids -> Arrays.stream(ids.split(",")).map(Integer::valueOf).toList())
+                .toList();
+    }
+
+    /** The property's value once these files are added. */
+    public static String adding(String before, Stream<Binding> bindings) {
+        Stream<String> added = bindings.map(binding -> binding.constants().keySet().stream()
+                .sorted()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",")));
+        return Stream.concat(Arrays.stream(before.split(";")), added)
+                .filter(ids -> !ids.isEmpty())
+                .distinct()
+                .collect(Collectors.joining(";"));
+    }
+}
