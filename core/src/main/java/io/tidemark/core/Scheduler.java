@@ -95,6 +95,14 @@ public interface Scheduler {
         awaitDone(new CompletableFuture<>(), duration);
     }
 
+    /** Starts the work after the delay, with no thread held until then if the scheduler can help it. */
+    default void after(Duration delay, Runnable work) {
+        start(() -> {
+            sleep(delay);
+            work.run();
+        });
+    }
+
     default Duration since(long startNanos) {
         return Duration.ofNanos(nanoTime() - startNanos);
     }

@@ -8,6 +8,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +29,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         thread.setDaemon(true);
         return thread;
     });
+
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            1,
+            work -> {
+                Thread thread = new Thread(work, "tidemark-timer");
+                thread.setDaemon(true);
+                return thread;
+            },
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    @Override
+    public void after(Duration delay, Runnable work) {
+        timer.schedule(() -> start(work), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
 
     @Override
     public long nowMillis() {
@@ -101,6 +118,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public void close() {
+        timer.shutdownNow();
         threads.shutdownNow();
     }
 }

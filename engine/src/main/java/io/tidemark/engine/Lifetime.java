@@ -39,18 +39,29 @@ public final class Lifetime {
         return !scheduler.awaitDone(ended, duration);
     }
 
-    /** Runs a step in the background, now and then again after each pause. */
+    /** Runs a step in the background, now and then again after each pause. It holds no thread in between. */
     public void repeat(String what, Duration pause, Runnable step) {
         repeatWhile(() -> true, what, pause, step);
     }
 
+    /** The pause is asked for after each step. */
+    public void repeat(String what, Supplier<Duration> pause, Runnable step) {
+        scheduler.after(Duration.ZERO, () -> loop(() -> true, what, pause, step));
+    }
+
     public void repeatWhile(BooleanSupplier needed, String what, Duration pause, Runnable step) {
-        scheduler.start(() -> {
-            while (alive() && needed.getAsBoolean()) {
-                attempt(what, step);
-                pause(pause);
+        scheduler.after(Duration.ZERO, () -> loop(needed, what, () -> pause, step));
+    }
+
+    private void loop(BooleanSupplier needed, String what, Supplier<Duration> pause, Runnable step) {
+        while (alive() && needed.getAsBoolean()) {
+            attempt(what, step);
+            Duration next = pause.get();
+            if (next.isPositive()) {
+                scheduler.after(next, () -> loop(needed, what, pause, step));
+                return;
             }
-        });
+        }
     }
 
     /** Work that outlives this loses its store and transport under it, which is no bug. */

@@ -22,11 +22,17 @@ public final class DebtPayer {
     private final Term term;
     private final IndexSpec index;
     private final TaskGroup quick = new TaskGroup(Lane.QUICK);
-    private final TaskGroup large = new TaskGroup(Lane.UPKEEP);
+    private final TaskGroup large;
     // One unreadable file must not keep the others of its task in debt.
     private final SetAside unreadable;
 
     public DebtPayer(Term term, IndexSpec index) {
+        this(term, index, new TaskGroup(Lane.UPKEEP));
+    }
+
+    /** @param large takes the tasks that are not quick */
+    DebtPayer(Term term, IndexSpec index, TaskGroup large) {
+        this.large = large;
         this.term = term;
         this.index = index;
         this.unreadable = new SetAside(term.scheduler());
@@ -56,11 +62,12 @@ public final class DebtPayer {
         }
     }
 
+    static boolean isQuick(Term term, long rows) {
+        return rows <= 2 * term.settings().smallRunRows();
+    }
+
     private TaskGroup groupFor(List<DataFile> files) {
-        return files.stream().mapToLong(DataFile::rows).sum()
-                        <= 2 * term.settings().smallRunRows()
-                ? quick
-                : large;
+        return isQuick(term, files.stream().mapToLong(DataFile::rows).sum()) ? quick : large;
     }
 
     private Stream<DataFile> owed(TableState state) {

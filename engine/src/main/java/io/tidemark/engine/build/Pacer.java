@@ -3,17 +3,15 @@ package io.tidemark.engine.build;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /** Holds a build to its rate limit, which may change at any time. */
 final class Pacer {
-    private static final Duration LONGEST_SLEEP = Duration.ofMillis(200);
 
     private final Term term;
     private final long indexId;
     private double owedRows;
     private long paidNanos;
+    private volatile long paidRate;
 
     Pacer(Term term, long indexId) {
         this.term = term;
@@ -28,7 +26,7 @@ final class Pacer {
     /** Returns when the time for these rows has passed. */
     void pay(Job job, double rows) {
         for (Duration wait = settle(rows); wait.isPositive(); wait = settle(0)) {
-            term.scheduler().sleep(Collections.min(List.of(wait, LONGEST_SLEEP)));
+            term.awaitCondition(wait, () -> job.failed() || rowsPerSecond() != paidRate);
             job.check();
         }
     }
@@ -38,6 +36,7 @@ final class Pacer {
         long now = term.scheduler().nanoTime();
         owedRows = rate == 0 ? 0 : Math.max(0, owedRows - rate * ((now - paidNanos) / 1e9)) + moreRows;
         paidNanos = now;
+        paidRate = rate;
         return owedRows == 0 ? Duration.ZERO : Duration.ofNanos((long) Math.ceil(owedRows / rate * 1e9));
     }
 }

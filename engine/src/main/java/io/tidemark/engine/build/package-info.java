@@ -1,2 +1,14 @@
-/** A build, from its plan through the backfill and the debt to the final check. */
+/**
+ * A build, in the order of its steps:
+ *
+ * <ol>
+ *   <li>{@code Builds} records the plan, and starts a {@code Build}.
+ *   <li>{@code Build} divides the table into segments. {@code SegmentBackfill} has workers sort each in pieces ({@code
+ *       IndexFiles}), and merge those by key range ({@code MergeRange}).
+ *   <li>{@code DebtPayer} covers the files that come without entries meanwhile.
+ *   <li>{@code FinalCheck} makes the index ready at zero debt. If stragglers keep it above that, {@code Closing} holds them.
+ * </ol>
+ *
+ * <p>{@code Setbacks} decides what happens when a step fails.
+ */
 package io.tidemark.engine.build;

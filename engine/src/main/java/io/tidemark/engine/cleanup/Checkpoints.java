@@ -6,6 +6,8 @@ import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog.Checkpoint;
 import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes checkpoints off the lock, and deletes the log behind them. */
@@ -20,6 +22,9 @@ public final class Checkpoints {
 
     private static final long LEAST_SECONDS_APART = 5;
 
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration LONGEST_SLEEP = Duration.ofMinutes(1);
+
     private final Term term;
     private final Timeline timeline;
     private volatile @Nullable Checkpoint last;
@@ -31,7 +36,28 @@ public final class Checkpoints {
         this.lastNanos = term.scheduler().nanoTime();
     }
 
-    public void writeIfDue() {
+    public void start() {
+        term.whenever("Checkpointing table " + term.state().name(), this::mayBeDue, PAUSE, this::writeIfDue);
+        // No record comes to a quiet log, so this has its age looked at.
+        term.lifetime()
+                .repeat(
+                        "Timing checkpoints",
+                        () -> Collections.min(
+                                List.of(longestInterval(timeline.known()).dividedBy(4), LONGEST_SLEEP)),
+                        term.changes()::raise);
+    }
+
+    private boolean mayBeDue() {
+        Checkpoint previous = last;
+        Head head = timeline.known();
+        return previous == null || head.slot() >= slotOfNext(previous, term.settings()) || isOld(head);
+    }
+
+    private boolean isOld(Head head) {
+        return term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0;
+    }
+
+    private void writeIfDue() {
         if (last == null) {
             last = timeline.log().latestCheckpoint();
         }
@@ -43,7 +69,7 @@ public final class Checkpoints {
             if (previous.slot() > 1) {
                 timeline.log().trimThrough(previous.slot());
             }
-        } else if (term.scheduler().since(lastNanos).compareTo(longestInterval(head)) > 0) {
+        } else if (isOld(head)) {
             replaceLog();
         }
     }

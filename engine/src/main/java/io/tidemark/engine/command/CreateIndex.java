@@ -1,9 +1,6 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.change.LockTimed;
-import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 
@@ -11,13 +8,7 @@ import io.tidemark.timeline.state.TableState;
 public record CreateIndex(IndexPlanned plan) implements Alteration {
     @Override
     public long run(Leadership leader) {
-        Term term = leader.term();
-        Outcome planned = term.record(plan);
-        leader.indexes().startMissing();
-        if (planned.recorded()) {
-            term.record(LockTimed.of(planned.instant(), LockTimed.Step.PLAN, planned.lockTime()));
-        }
-        return planned.instant();
+        return leader.builds().plan(plan);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
@@ -14,7 +15,7 @@ public record Leadership(
         ImportPolicy imports,
         KeptHashes hashes,
         KeptEntries entries,
-        IndexJobs indexes,
+        Builds builds,
         TableJobs jobs,
         ReadPins readPins,
         AlterationGate alterations) {
@@ -22,9 +23,11 @@ public record Leadership(
             Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
         IndexJobs indexes = new IndexJobs(term, entries);
         TableJobs jobs = new TableJobs(term, timeline, indexes);
-        indexes.startMissing();
+        Builds builds = new Builds(term);
+        builds.start();
+        indexes.start();
         jobs.start();
         return new Leadership(
-                term, imports, hashes, entries, indexes, jobs, new ReadPins(term), new AlterationGate(term));
+                term, imports, hashes, entries, builds, jobs, new ReadPins(term), new AlterationGate(term));
     }
 }

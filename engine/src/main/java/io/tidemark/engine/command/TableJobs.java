@@ -19,6 +19,8 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
@@ -69,13 +71,13 @@ public final class TableJobs {
         lifetime.repeat("Packing the keys of" + table, TICK, packing::keepUp);
         lifetime.repeat("Settling and compacting" + table, TICK, this::settleAndCompactIfDue);
         // Apart from the rest of cleanup, which may wait for a long job's pin.
-        lifetime.repeat("Moving the horizon of" + table, TICK, () -> {
+        lifetime.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
             if (expireRounds.due(cleanInterval())) {
                 expireRounds.run(() -> cleanup.expire(retention(), Long.MAX_VALUE, Effort.BACKGROUND));
             }
         });
-        lifetime.repeat("Cleaning" + table, TICK, this::cleanIfDue);
-        lifetime.repeat("Checkpointing" + table, TICK, checkpoints::writeIfDue);
+        lifetime.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
+        checkpoints.start();
     }
 
     /** How many full rounds of settling the tail holds, by its keys or by its commits. */
@@ -137,6 +139,10 @@ public final class TableJobs {
             }
             compaction.round(Effort.BACKGROUND);
         });
+    }
+
+    private Duration untilDue(Rounds cleaning) {
+        return Collections.max(List.of(TICK, cleaning.untilDue(cleanInterval())));
     }
 
     private void cleanIfDue() {

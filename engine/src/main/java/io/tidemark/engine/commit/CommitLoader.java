@@ -14,9 +14,6 @@ import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
-import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.RunWriter;
-import io.tidemark.format.run.Shard;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
@@ -29,9 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
@@ -130,20 +125,11 @@ final class CommitLoader {
         if (catalog != null) {
             catalog.putInOrder(parts);
         }
-        List<IndexSpec> closing = leader.indexes().closing();
-        boolean quickToIndex = parts.stream()
-                        .map(Part::data)
-                        .filter(Objects::nonNull)
-                        .mapToLong(ParquetSource::rows)
-                        .sum()
-                <= node.settings().smallRunRows();
-        if (!closing.isEmpty() && quickToIndex) {
-            parts = scheduler.map(parts, PARALLEL_READS, part -> withEntries(part, closing));
-        }
-        boolean usedUpload = !closing.isEmpty() || (needsKeys && !sources.isEmpty());
+        List<Part> covered = leader.builds().closing().withEntries(parts, upload);
+        boolean usedUpload = !covered.equals(parts) || (needsKeys && !sources.isEmpty());
         return new Committed(
                 claim(usedUpload),
-                parts,
+                covered,
                 firstImport,
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
@@ -184,26 +170,6 @@ final class CommitLoader {
         KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
         leader.hashes().keep(stored, bytes);
         return stored;
-    }
-
-    private Part withEntries(Part part, List<IndexSpec> indexes) {
-        ParquetSource data = part.data();
-        if (data == null || data.rows() == 0) {
-            return part;
-        }
-        Map<Long, List<Shard>> entries = new TreeMap<>(part.entries());
-        RunWriter writer = new RunWriter(node.store(), node.scheduler(), node.parquet());
-        for (IndexSpec index : indexes) {
-            entries.computeIfAbsent(index.id(), id -> {
-                long startNanos = node.scheduler().nanoTime();
-                List<Shard> shards = writer.index(index, List.of(data), false, () -> newLocation("run"));
-                node.metrics()
-                        .timer("tidemark.commit.closing.wait")
-                        .record(node.scheduler().since(startNanos));
-                return shards;
-            });
-        }
-        return new Part(data, part.keys(), entries);
     }
 
     private String newLocation(String extension) {

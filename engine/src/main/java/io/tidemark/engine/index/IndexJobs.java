@@ -1,23 +1,24 @@
 package io.tidemark.engine.index;
 
-import io.tidemark.engine.build.Build;
+import io.tidemark.core.Signal;
 import io.tidemark.engine.build.DebtPayer;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.verify.DuplicateReport;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Keeps the jobs of each index running: its build, its debt and its merges. */
+/** Runs the jobs that each index has for life: paying its debt, merging its runs, and counting duplicate keys. */
 public final class IndexJobs {
-    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final Duration PAUSE = Duration.ofMillis(500);
 
-    private record Jobs(IndexSpec index, Build build, RunUpkeep runs) {}
+    private record Jobs(RunUpkeep runs, List<Signal.Watch> watches) {}
 
     private final Term term;
     private final KeptEntries entries;
@@ -28,59 +29,51 @@ public final class IndexJobs {
         this.term = term;
     }
 
-    /** Starts the jobs of indexes that have none. Each job stops by itself when its index has failed or is gone. */
-    public synchronized void startMissing() {
-        byIndex.keySet().removeIf(id -> !is(id, Index::maintained));
-        term.state().indexes().values().stream()
-                .filter(Index::maintained)
-                .forEach(index -> byIndex.computeIfAbsent(index.id(), id -> start(index)));
-    }
-
-    /** The indexes whose builds are closing. */
-    public List<IndexSpec> closing() {
-        return all().stream()
-                .filter(jobs -> jobs.build().closing())
-                .map(Jobs::index)
-                .toList();
+    public void start() {
+        term.changes().watch(this::followIndexes);
     }
 
     public void purgeRuns(Effort effort) {
         all().forEach(jobs -> jobs.runs().purge(effort));
     }
 
+    private synchronized void followIndexes() {
+        for (long id : List.copyOf(byIndex.keySet())) {
+            if (!is(id, _ -> true)) {
+                Objects.requireNonNull(byIndex.remove(id)).watches().forEach(Signal.Watch::close);
+            }
+        }
+        term.state().indexes().values().stream()
+                .filter(Index::maintained)
+                .forEach(index -> byIndex.computeIfAbsent(index.id(), _ -> jobsOf(index)));
+    }
+
     private synchronized List<Jobs> all() {
         return List.copyOf(byIndex.values());
     }
 
-    private Jobs start(Index index) {
+    private Jobs jobsOf(Index index) {
         long id = index.id();
-        DebtPayer debt = new DebtPayer(term, index.spec());
-        Jobs jobs =
-                new Jobs(index.spec(), new Build(term, index.spec(), debt), new RunUpkeep(term, index.spec(), entries));
         String subject = " index " + index.name() + " of table " + term.state().name();
+        DebtPayer debt = new DebtPayer(term, index.spec());
+        RunUpkeep runs = new RunUpkeep(term, index.spec(), entries);
         DuplicateReport duplicates = new DuplicateReport(term, id);
-        term.lifetime()
-                .repeatWhile(() -> is(id, Index::building) || duplicates.due(), "Building" + subject, INTERVAL, () -> {
-                    if (is(id, Index::building)) {
-                        jobs.build().run();
-                    }
-                    if (duplicates.due()) {
-                        duplicates.step();
-                    }
-                });
-        term.lifetime()
-                .repeatWhile(
-                        () -> is(id, Index::maintained),
-                        "Paying the debt of" + subject,
-                        INTERVAL,
-                        debt::payInBackground);
-        term.lifetime()
-                .repeatWhile(() -> is(id, Index::maintained), "Merging" + subject, INTERVAL, jobs.runs()::startMerges);
-        return jobs;
+        // From the end of the backfill to the final check, the build pays.
+        BooleanSupplier owes = () -> is(
+                id,
+                now -> !now.coverage().debt().isEmpty()
+                        && (now.ready() || !now.backfill().finished()));
+        return new Jobs(
+                runs,
+                List.of(
+                        term.whenever("Paying the debt of" + subject, owes, PAUSE, debt::payInBackground),
+                        term.whenever("Merging" + subject, () -> is(id, runs::mayNeedMerges), PAUSE, runs::startMerges),
+                        term.whenever(
+                                "Counting the duplicates of" + subject, duplicates::due, PAUSE, duplicates::step)));
     }
 
     private boolean is(long id, Predicate<Index> test) {
         Index index = term.state().indexes().get(id);
-        return index != null && test.test(index);
+        return index != null && index.maintained() && test.test(index);
     }
 }

@@ -35,19 +35,29 @@ final class RunUpkeep {
     private final KeptEntries entries;
     private final Set<Long> merging = ConcurrentHashMap.newKeySet();
 
+    /** The runs below this id have been considered for merging. */
+    private volatile long consideredRuns = -1;
+
     RunUpkeep(Term term, IndexSpec index, KeptEntries entries) {
         this.term = term;
         this.index = index;
         this.entries = entries;
     }
 
+    boolean mayNeedMerges(Index current) {
+        return current.coverage().nextRunId() != consideredRuns;
+    }
+
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
     void startMerges() {
-        if (term.board().slots() == 0) {
+        consideredRuns = term.state().index(index.id()).coverage().nextRunId();
+        List<List<StoredRun>> groups = new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()));
+        if (!groups.isEmpty() && term.board().slots() == 0) {
             // Each would hold a thread and a pin until a worker came.
+            consideredRuns = -1;
             return;
         }
-        for (List<StoredRun> group : new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()))) {
+        for (List<StoredRun> group : groups) {
             if (claim(group)) {
                 term.scheduler()
                         .start(() -> term.lifetime().attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE)));
@@ -129,6 +139,8 @@ final class RunUpkeep {
                     .forEach(stored -> IndexTasks.discard(term, index.id(), stored.id(), damage));
         } finally {
             ids.forEach(merging::remove);
+            consideredRuns = -1;
+            term.changes().raise();
         }
     }
 

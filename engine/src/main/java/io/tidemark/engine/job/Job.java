@@ -1,6 +1,7 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Signal;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Output;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * the term. Closing it withdraws the tasks that are left.
  */
 public final class Job implements AutoCloseable {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Time for the commit that a pin rode along with to be answered, before the job competes with that reply. */
     private static final Duration REPLY_TIME = Duration.ofMillis(10);
@@ -35,12 +35,14 @@ public final class Job implements AutoCloseable {
     private final Duration patience;
     private final Set<CompletableFuture<?>> tasks = new LinkedHashSet<>();
     private final CompletableFuture<Void> failed = new CompletableFuture<>();
+    private final Signal.Watch pinWatch;
 
     private Job(Term term, long pin, TableState snapshot, Duration patience) {
         this.term = term;
         this.pin = pin;
         this.snapshot = snapshot;
         this.patience = patience;
+        this.pinWatch = term.changes().watch(this::failUnlessPinned);
     }
 
     /** {@code patience} is how long each of its records may wait to share a batch. */
@@ -99,15 +101,13 @@ public final class Job implements AutoCloseable {
         return future.whenComplete((value, failure) -> {
             if (failure != null) {
                 failed.completeExceptionally(failure);
+                term.changes().raise();
             }
         });
     }
 
     public <T> T await(CompletableFuture<T> future) {
-        CompletableFuture<?> either = CompletableFuture.anyOf(future, failed);
-        while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {
-            check();
-        }
+        term.scheduler().await(CompletableFuture.anyOf(future, failed).handle((_, _) -> true));
         // A task that was withdrawn because the job had failed does not know why.
         boolean succeeded = future.state() == Future.State.SUCCESS;
         return succeeded || !failed.isDone() ? term.scheduler().await(future) : throwFailure();
@@ -119,20 +119,27 @@ public final class Job implements AutoCloseable {
                 .toList();
     }
 
+    public boolean failed() {
+        return failed.isDone();
+    }
+
     public void check() {
         if (failed.isDone()) {
             throwFailure();
         }
+    }
+
+    private void failUnlessPinned() {
         if (!term.lifetime().alive()) {
-            throw Term.ended();
-        }
-        if (!term.state().pinned(pin)) {
-            throw ErrorCode.REFUSED.error("Pin " + pin + " has ended");
+            failed.completeExceptionally(Term.ended());
+        } else if (!term.state().pinned(pin)) {
+            failed.completeExceptionally(ErrorCode.REFUSED.error("Pin " + pin + " has ended"));
         }
     }
 
     @Override
     public void close() {
+        pinWatch.close();
         failed.completeExceptionally(ErrorCode.REFUSED.error("The job has ended"));
         List<CompletableFuture<?>> left;
         synchronized (tasks) {

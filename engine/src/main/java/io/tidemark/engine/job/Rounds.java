@@ -23,8 +23,12 @@ public final class Rounds {
     }
 
     public boolean due(Duration interval) {
-        Duration idle = term.scheduler().since(lastEndNanos);
-        return idle.compareTo(interval) >= 0 && idle.compareTo(lastLength.multipliedBy(PAUSE_PER_ROUND_TIME)) >= 0;
+        return !untilDue(interval).isPositive();
+    }
+
+    public Duration untilDue(Duration interval) {
+        return Collections.max(List.of(interval, lastLength.multipliedBy(PAUSE_PER_ROUND_TIME)))
+                .minus(term.scheduler().since(lastEndNanos));
     }
 
     public void run(Runnable round) {
@@ -43,6 +47,7 @@ public final class Rounds {
             lastLength = Collections.min(List.of(term.scheduler().since(startNanos), Duration.ofMinutes(2)));
             lastEndNanos = term.scheduler().nanoTime();
             running.set(false);
+            term.changes().raise();
         }
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Signal;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -46,13 +47,40 @@ public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifet
         return Math.clamp(totalRows / (4L * Math.max(1, board.slots())), Math.max(1, most / 16), most);
     }
 
-    /** Waits for a condition that only the passing of records or time can bring about. */
+    /** Raised by each batch of records and by the term's end. A job raises it when it changes what another waits for. */
+    public Signal changes() {
+        return sequencer.changes();
+    }
+
+    /** Waits for a condition that only {@link #changes} can bring about. */
     public void awaitCondition(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
-            if (!lifetime.pause(Duration.ofMillis(50))) {
+        boolean met;
+        do {
+            met = awaitCondition(Duration.ofDays(1), condition);
+        } while (!met);
+    }
+
+    /** Returns false if the time runs out first. */
+    public boolean awaitCondition(Duration longest, BooleanSupplier condition) {
+        return changes().await(scheduler(), longest, () -> {
+            if (condition.getAsBoolean()) {
+                return true;
+            }
+            if (!lifetime.alive()) {
                 throw ended();
             }
-        }
+            return false;
+        });
+    }
+
+    /**
+     * Runs a step again and again while it is due, and holds no thread while it is not. The test runs after each batch on
+     * the sequencer's thread, so it must be cheap.
+     *
+     * @param pause the least time between two steps
+     */
+    public Signal.Watch whenever(String what, BooleanSupplier due, Duration pause, Runnable step) {
+        return changes().watch(new Chore(this, what, due, pause, step)::startIfDue);
     }
 
     static TidemarkException ended() {

@@ -5,7 +5,7 @@ import io.tidemark.format.part.Spread;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Where a task writes: under its job's pin. */
+/** Where a task writes: under its job's pin, or under the name of a commit's upload. */
 public record Output(String prefix) {
     public Supplier<String> names(NodeContext node, String extension) {
         return () -> node.store()

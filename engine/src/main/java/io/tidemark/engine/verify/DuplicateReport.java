@@ -35,16 +35,15 @@ public final class DuplicateReport {
         return index != null
                 && index.ready()
                 && index.duplicateKeys() == null
-                && state.schema().isKey(index.spec().columns());
+                && state.schema().isKey(index.spec().columns())
+                // The first import may be yet to come.
+                && !Committed.neverWritten(state);
     }
 
     /** Does a little of the work. The pauses between calls keep its load low. */
     public void step() {
         TableState state = term.state();
-        if (Committed.neverWritten(state)) {
-            // The first import may be yet to come.
-            return;
-        }
+
         DuplicateSearch running = search == null
                 ? new DuplicateSearch(
                         term.node()

@@ -49,7 +49,7 @@ public record TablePaths(String tableId) implements Origin {
     }
 
     public Optional<UploadName> uploadOf(String location) {
-        int dot = location.lastIndexOf('.');
+        int dot = location.indexOf('.', uploads().length());
         return location.startsWith(uploads()) && dot > uploads().length()
                 ? UploadName.parse(Spread.untagged(location.substring(uploads().length(), dot)))
                 : Optional.empty();

@@ -203,9 +203,10 @@ final class Mutations {
                             new Edit("Job", "left.forEach(task -> task.cancel(false));", ""),
                             new Edit(
                                     "Job",
-                                    "while (!term.scheduler().awaitDone(either, CHECK_INTERVAL)) {",
-                                    "for (int waits = 0; !term.scheduler().awaitDone(either, CHECK_INTERVAL); waits++) {"
-                                            + "if (waits > 8 && snapshot.pins().containsKey(pin)) throw ErrorCode.REFUSED.error(\"Too slow\");")),
+                                    "T await(CompletableFuture<T> future) {",
+                                    "T await(CompletableFuture<T> future) { if (snapshot.pins().containsKey(pin)"
+                                            + " && !term.scheduler().awaitDone(CompletableFuture.anyOf(future, failed), Duration.ofSeconds(2)))"
+                                            + " throw ErrorCode.REFUSED.error(\"Too slow\");")),
             new Mutation(
                     "void-first",
                     "An upload is deleted only after a record has made its commit impossible",

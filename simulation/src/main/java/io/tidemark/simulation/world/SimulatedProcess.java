@@ -148,6 +148,11 @@ public final class SimulatedProcess implements Scheduler {
         Continuation.yield(SCOPE);
     }
 
+    @Override
+    public void after(Duration delay, Runnable work) {
+        world.after(delay, () -> start(work));
+    }
+
     private void wake(Continuation thread) {
         world.afterNanos(world.dice().nextLong(WAKE_UP_NANOS) + faults.threadStallNanos(), () -> run(thread));
     }

@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Signal;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Draft;
@@ -64,6 +65,7 @@ public final class Sequencer implements AutoCloseable {
     private final long inheritedInstant;
     private final long startMillis;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Signal changes = new Signal();
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
@@ -91,6 +93,11 @@ public final class Sequencer implements AutoCloseable {
     /** The durable state. */
     public TableState state() {
         return head.state();
+    }
+
+    /** Raised after the replies of each batch, and at the end. */
+    public Signal changes() {
+        return changes;
     }
 
     /** Completes when this sequencer has been fenced or closed. */
@@ -150,6 +157,7 @@ public final class Sequencer implements AutoCloseable {
         }
         sleeper.complete(null);
         abandoned.forEach(request -> request.reply().completeExceptionally(deposed()));
+        changes.raise();
     }
 
     private void run() {
@@ -221,6 +229,7 @@ public final class Sequencer implements AutoCloseable {
         if (durable) {
             Duration lockTime = scheduler.since(startNanos);
             replies.forEach(reply -> reply.send(lockTime));
+            this.changes.raise();
         }
         return durable;
     }

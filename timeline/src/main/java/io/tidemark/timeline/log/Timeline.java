@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Signal;
 import io.tidemark.timeline.change.Change;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class Timeline {
     private final TableLog log;
     private final Lookout lookout;
     private final Scheduler scheduler;
+    private final Signal advances = new Signal();
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
@@ -130,11 +132,20 @@ public final class Timeline {
         return head;
     }
 
-    synchronized Head advance(Head durable) {
-        if (durable.slot() > head.slot()) {
+    /** Raised when the known head moves. */
+    public Signal advances() {
+        return advances;
+    }
+
+    Head advance(Head durable) {
+        synchronized (this) {
+            if (durable.slot() <= head.slot()) {
+                return head;
+            }
             head = durable;
         }
-        return head;
+        advances.raise();
+        return durable;
     }
 
     private void confirm(CompletableFuture<Head> confirmation) {

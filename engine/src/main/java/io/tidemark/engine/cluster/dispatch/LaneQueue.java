@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** One lane's tasks. The table with the fewest running is served next, so no backlog holds up another table. Guarded by the board. */
 final class LaneQueue {
     private static final class OfTable {
-        final Deque<Ticket> waiting = new ArrayDeque<>();
+        /** These too are served in order, or a steady stream of them would starve the oldest. */
+        final Deque<Ticket> ahead = new ArrayDeque<>();
+
+        final Deque<Ticket> others = new ArrayDeque<>();
         int running;
     }
 
@@ -24,12 +27,8 @@ final class LaneQueue {
     private int running;
 
     void add(Ticket ticket, boolean ahead) {
-        Deque<Ticket> queue = of(ticket.table).waiting;
-        if (ahead) {
-            queue.addFirst(ticket);
-        } else {
-            queue.addLast(ticket);
-        }
+        OfTable table = of(ticket.table);
+        (ahead ? table.ahead : table.others).add(ticket);
         ticket.queued = true;
         waiting++;
     }
@@ -37,25 +36,34 @@ final class LaneQueue {
     /** Drops the finished and withdrawn tasks that it passes. */
     @Nullable
     Ticket take(Predicate<String> tableMayRun, Predicate<Ticket> suits) {
-        tables.values().removeIf(table -> table.running == 0 && table.waiting.isEmpty());
+        tables.values().removeIf(table -> table.running == 0 && table.ahead.isEmpty() && table.others.isEmpty());
         List<String> inTurn = tables.keySet().stream()
                 .filter(tableMayRun)
                 .sorted(Comparator.comparingInt(this::running))
                 .toList();
         for (String table : inTurn) {
-            for (Iterator<Ticket> queue = of(table).waiting.iterator(); queue.hasNext(); ) {
-                Ticket ticket = queue.next();
-                boolean needed = !ticket.result.isDone();
-                if (needed && !suits.test(ticket)) {
-                    continue;
-                }
-                queue.remove();
-                waiting--;
-                if (needed) {
-                    ticket.queued = false;
+            for (Deque<Ticket> queue : List.of(of(table).ahead, of(table).others)) {
+                if (takeFrom(queue, suits) instanceof Ticket ticket) {
                     tables.put(table, tables.remove(table));
                     return ticket;
                 }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Ticket takeFrom(Deque<Ticket> queue, Predicate<Ticket> suits) {
+        for (Iterator<Ticket> tickets = queue.iterator(); tickets.hasNext(); ) {
+            Ticket ticket = tickets.next();
+            boolean needed = !ticket.result.isDone();
+            if (needed && !suits.test(ticket)) {
+                continue;
+            }
+            tickets.remove();
+            waiting--;
+            if (needed) {
+                ticket.queued = false;
+                return ticket;
             }
         }
         return null;

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
@@ -39,8 +40,7 @@ public final class Server implements AutoCloseable {
     /** While other servers sequence, they answer lookups better than this one would. */
     private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(15);
 
-    private static final int LOCK_TIME_POLLS = 50;
-    private static final Duration STATE_POLL_PAUSE = Duration.ofMillis(10);
+    private static final Duration LOCK_TIME_WAIT = Duration.ofMillis(500);
 
     private final Host host;
     private final Catalog catalog;
@@ -194,26 +194,26 @@ public final class Server implements AutoCloseable {
     /** An index's latest status. A lock time follows its step by one record, so this waits a moment for it. */
     public Index index(String table, String name) {
         TableState state = table(table);
-        for (int i = 0;
-                i < LOCK_TIME_POLLS
-                        && state.index(name).awaitsLockTime(state.leader().epoch());
-                i++) {
-            host.node().scheduler().sleep(STATE_POLL_PAUSE);
-            state = table(table);
+        Predicate<TableState> early = seen -> seen.findIndex(name)
+                .filter(index -> index.awaitsLockTime(seen.leader().epoch()))
+                .isPresent();
+        if (!early.test(state)) {
+            return state.index(name);
         }
-        return state.index(name);
+        awaitWhile(tables.hosted(state.id()), LOCK_TIME_WAIT, early);
+        return table(table).index(name);
     }
 
     /** Waits while the index is building, as far as this server knows. That takes no request to the store. */
     public void awaitBuild(String table, String name, Duration longest) {
-        HostedTable hosted = open(table);
-        Scheduler scheduler = host.node().scheduler();
-        long startNanos = scheduler.nanoTime();
-        while (scheduler.since(startNanos).compareTo(longest) < 0
-                && hosted.known().indexes().values().stream()
-                        .anyMatch(index -> index.name().equals(name) && index.building())) {
-            scheduler.sleep(STATE_POLL_PAUSE);
-        }
+        awaitWhile(
+                open(table),
+                longest,
+                state -> state.findIndex(name).filter(Index::building).isPresent());
+    }
+
+    private void awaitWhile(HostedTable table, Duration longest, Predicate<TableState> test) {
+        table.timeline().advances().await(host.node().scheduler(), longest, () -> !test.test(table.known()));
     }
 
     public TableReader reader(String table) {

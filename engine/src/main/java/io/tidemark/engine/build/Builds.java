@@ -1,0 +1,57 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.LockTimed;
+import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Plans a table's indexes, and runs a {@link Build} for each that is building, also one that an earlier term began. */
+public final class Builds {
+    private static final Duration PAUSE_BETWEEN_ATTEMPTS = Duration.ofMillis(500);
+
+    private final Term term;
+    private final Closing closing;
+    private final Set<Long> started = new HashSet<>();
+
+    public Builds(Term term) {
+        this.term = term;
+        this.closing = new Closing(term);
+    }
+
+    public void start() {
+        term.changes().watch(this::startMissing);
+    }
+
+    /** The first locked step. Returns the index's id. */
+    public long plan(IndexPlanned plan) {
+        Outcome planned = term.record(plan);
+        if (planned.recorded()) {
+            term.record(LockTimed.of(planned.instant(), LockTimed.Step.PLAN, planned.lockTime()));
+        }
+        return planned.instant();
+    }
+
+    public Closing closing() {
+        return closing;
+    }
+
+    private synchronized void startMissing() {
+        TableState state = term.state();
+        started.retainAll(state.indexes().keySet());
+        for (Index index : state.indexes().values()) {
+            if (index.building() && started.add(index.id())) {
+                term.lifetime()
+                        .repeatWhile(
+                                () -> term.state().indexes().get(index.id()) instanceof Index now && now.building(),
+                                "Building index " + index.name() + " of table " + state.name(),
+                                PAUSE_BETWEEN_ATTEMPTS,
+                                new Build(term, index.spec(), closing)::run);
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writers register files with no pause, so the debt is never zero by luck. */
+class ClosingTest {
+    private static final int WRITERS = 4;
+    private static final Schema SCHEMA = Story.schema(List.of(), "id int", "tag string");
+    private static final Settings EVERY_COMMIT_IS_LARGE =
+            Settings.DEFAULT.with(Map.of("small_run_rows", "1", "upkeep_millis", "86400000"));
+
+    private final List<Duration> commitTimes = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "4, 3"})
+    void theBuildEndsAndNoCommitWaitsASecond(long seed, int filesOfACommit) {
+        Story.tell(seed, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+            story.write(row(0, "first"));
+            List<Client> writers = startWriters(story, filesOfACommit);
+            story.await("some commits", () -> commitTimes.size() > WRITERS);
+
+            story.plan(Layout.SORTED, "tag");
+            long startNanos = story.client.process().nanoTime();
+            story.await(
+                    "the index",
+                    () -> isReady(story)
+                            || story.client.process().since(startNanos).toSeconds() > 10);
+            writers.forEach(writer -> writer.process().kill());
+
+            assertThat(isReady(story)).isTrue();
+            assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
+            assertThat(story.cluster.world().reached()).contains(RarePath.COMMIT_INDEXED_WHILE_CLOSING);
+        });
+    }
+
+    @Test
+    void commitsGoOnWhenTheWorkersAreLostDuringTheClosing() {
+        Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+            story.write(row(0, "first"));
+            List<Client> writers = startWriters(story, 1);
+            Hold firstEntries = story.hold(
+                    Story.workerStores(".run").and(call -> call.subject().contains("/uploads/")));
+            story.plan(Layout.SORTED, "tag");
+            story.reach(firstEntries);
+
+            story.cluster.machines().stream()
+                    .filter(machine -> machine.name().startsWith("worker"))
+                    .forEach(Machine::crash);
+            int before = commitTimes.size();
+            story.await("more commits", () -> commitTimes.size() > before + 5 * WRITERS);
+            writers.forEach(writer -> writer.process().kill());
+
+            assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeLessThanOrEqualTo(WRITERS);
+            story.cluster.machines().forEach(Machine::restart);
+            story.awaitIndexes();
+        });
+    }
+
+    private static boolean isReady(Story story) {
+        return story.state().index("tag").ready();
+    }
+
+    private List<Client> startWriters(Story story, int files) {
+        List<Client> writers = IntStream.range(0, WRITERS)
+                .mapToObj(i -> story.cluster.client("writer-" + i))
+                .toList();
+        writers.forEach(writer -> writer.process().launch(() -> {
+            while (writer.process().alive()) {
+                List<Cargo> cargo = Stream.generate(
+                                () -> writer.writeFile(SCHEMA, List.of(row(1, "a"), row(2, "b"), row(3, "c"))))
+                        .limit(files)
+                        .toList();
+                long startNanos = writer.process().nanoTime();
+                writer.commit(writer.newRequest(cargo, false));
+                commitTimes.add(writer.process().since(startNanos));
+            }
+        }));
+        return writers;
+    }
+}
