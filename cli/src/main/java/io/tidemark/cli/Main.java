@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.table.RepairCommand;
+import io.tidemark.cli.table.UnerasedCommand;
 import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
@@ -47,6 +49,8 @@ public final class Main implements Terminal.Owner {
             TimelineCommand.class,
             CompactCommand.class,
             CleanCommand.class,
+UnerasedCommand.class,
+RepairCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);
 

@@ -147,10 +147,7 @@ public final class Table {
 
     /** With {@code purge}, the round rewrites every file that has a dead row. */
     public long compact(boolean purge) {
-        return servers.json(Call.post(path + "/compact", Json.object().put("purge", purge))
-                        .asLengthy())
-                .path("instant")
-                .asLong();
+        return upkeep().compact(purge).instant();
     }
 
     /**
@@ -164,11 +161,12 @@ public final class Table {
 
     /** With {@code purge}, the round rewrites every run that has an entry of an expired file. */
     public long clean(@Nullable Duration retention, boolean purge) {
-        ObjectNode body =
-                retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
-        return alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy())
-                .path("oldest_instant")
-                .asLong();
+        return upkeep().clean(retention, purge).oldestInstant();
+    }
+
+    /** Repair, and what a purge leaves. No request is made. */
+    public Upkeep upkeep() {
+        return new Upkeep(this, servers, path);
     }
 
     /** Removes the table and its own files. Imported files stay. */

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.DeniedException;
+import java.util.function.Predicate;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
@@ -156,9 +157,16 @@ public final class ClusterStore implements ObjectStore {
     @Override
     public void delete(List<String> locations) {
         locations.stream()
-                .map(Locations::requireKey)
+                .map(Locations::requireDeletable)
                 .collect(Collectors.groupingBy(this::holder, LinkedHashMap::new, Collectors.toList()))
                 .forEach(ObjectStore::delete);
+    }
+
+    @Override
+    public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+        return (folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder))).stream()
+                .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
+                .toList();
     }
 
     @Override

@@ -55,6 +55,18 @@ public final class Locations {
         return key;
     }
 
+    /** As {@link #requireKey}, but Iceberg clients choose their own names, and cleanup must be able to delete any. */
+    public static String requireDeletable(String key) {
+        String framed = key + "/";
+        return writtenByClients(key) && !framed.contains("/../") && !framed.contains("/./") && key.indexOf('\0') < 0
+                ? key
+                : requireKey(key);
+    }
+
+    static boolean writtenByClients(String key) {
+        return key.startsWith("incoming/");
+    }
+
     /** Returns the folder if it is the root (empty), or a key or URI followed by a slash. */
     public static String requireFolder(String folder) {
         if (!folder.isEmpty() && !folder.endsWith("/")) {

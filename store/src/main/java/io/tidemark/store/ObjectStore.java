@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.function.Predicate;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
@@ -84,6 +85,14 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Absent objects are ignored. */
     void delete(List<String> locations);
+
+    /**
+     * Where deleting only hides an object, as in a versioned bucket, erases those below a folder that were deleted by a
+     * time. Returns the hidden ones that are left, other than those that are {@code spared}.
+     */
+    default List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+        return List.of();
+    }
 
     /** The absolute URI under which other programs find an object or a folder. */
     default String uriOf(String location) {

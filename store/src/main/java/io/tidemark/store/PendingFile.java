@@ -43,8 +43,12 @@ final class PendingFile implements AutoCloseable {
         channel = PrivateFiles.create(folder, hidden);
     }
 
+    static boolean isNamed(String name) {
+        return name.startsWith(PREFIX);
+    }
+
     static void removeIfAbandoned(DurableFolders folders, Path file) throws IOException {
-        if (!file.getFileName().toString().startsWith(PREFIX)) {
+        if (!isNamed(file.getFileName().toString())) {
             return;
         }
         try {

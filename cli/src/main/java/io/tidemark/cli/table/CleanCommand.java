@@ -1,5 +1,8 @@
 package io.tidemark.cli.table;
 
+import io.tidemark.iceberg.metadata.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.UpkeepOutcome;
 import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.Table;
@@ -28,9 +31,13 @@ public final class CleanCommand extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        long oldest = WorkerWatch.await(client, terminal(), () -> table.clean(retention, purge));
-        report(
-                Map.of("oldest_instant", oldest),
-                "Cleaned " + table.name() + ". The oldest readable instant is " + oldest + ".");
+        UpkeepOutcome outcome = WorkerWatch.await(client, terminal(), () -> table.upkeep().clean(retention, purge));
+        ObjectNode result = Json.object().put("oldest_instant", outcome.oldestInstant());
+        report(purge ? UnerasedCommand.withLeft(result, outcome) : result, () -> {
+            terminal().println("Cleaned " + table.name() + ". The oldest readable instant is " + outcome.oldestInstant() + ".");
+            if (purge) {
+                UnerasedCommand.print(terminal(), outcome);
+            }
+        });
     }
 }

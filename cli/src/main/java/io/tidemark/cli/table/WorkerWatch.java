@@ -13,9 +13,9 @@ final class WorkerWatch {
 
     private WorkerWatch() {}
 
-    static long await(TidemarkClient client, Terminal terminal, Supplier<Long> round) {
+    static <T> T await(TidemarkClient client, Terminal terminal, Supplier<T> round) {
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            CompletableFuture<Long> outcome = scheduler.fork(round);
+            CompletableFuture<T> outcome = scheduler.fork(round);
             scheduler.start(() -> {
                 while (!scheduler.awaitDone(outcome, INTERVAL)) {
                     if (!client.get("/v1/nodes").findValuesAsText("role").contains("worker")) {

@@ -45,6 +45,7 @@ public final class TableJobs {
     private final Rounds compactRounds;
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
+private final Rounds versionRounds;
     private boolean compactionMayBeOwed = true;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
@@ -61,6 +62,7 @@ public final class TableJobs {
         Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, headStart);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
+this.versionRounds = new Rounds(term, Duration.ofHours(1));
     }
 
     public void start() {
@@ -148,6 +150,9 @@ public final class TableJobs {
     private void cleanIfDue() {
         if (cleanRounds.due(cleanInterval())) {
             clean(retention(), Long.MAX_VALUE, Effort.BACKGROUND);
+            if (versionRounds.due(Duration.ofSeconds(Math.min(retention().eraseSeconds() / 2, 3600)))) {
+                versionRounds.run(cleanup::eraseOldVersions);
+            }
         }
     }
 

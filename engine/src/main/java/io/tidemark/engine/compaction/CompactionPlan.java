@@ -39,7 +39,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
                 .toList();
         Set<Long> due = dueForErasure(files);
         Predicate<DataFile> erased = file -> due.contains(file.id());
-        Predicate<DataFile> worthItAlone = erased.or(file -> movable(file) && wasteful(file));
+        Predicate<DataFile> worthItAlone = erased.or(this::misread).or(file -> movable(file) && wasteful(file));
         Map<Boolean, List<List<DataFile>>> byErasure = files.stream()
                 .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
                 .collect(Collectors.groupingBy(
@@ -100,7 +100,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     }
 
     private boolean movable(DataFile file) {
-        return effort != Effort.BACKGROUND || !file.imported();
+        return effort == Effort.REQUESTED || !file.imported();
     }
 
     private boolean settled(DataFile file) {
@@ -108,9 +108,12 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
                 && state.tail().isPastOwnCommit(file);
     }
 
+    private boolean misread(DataFile file) {
+        return effort == Effort.PURGE && file.source().binding().quirk() != null;
+    }
+
     private boolean wasteful(DataFile file) {
-        return (effort == Effort.PURGE && file.source().binding().quirk() != null)
-                || file.deadRows() * 4L >= file.rows()
+        return  file.deadRows() * 4L >= file.rows()
                 || (effort == Effort.REQUESTED && file.vector() != null && small(file, settings));
     }
 

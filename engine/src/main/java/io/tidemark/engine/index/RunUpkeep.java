@@ -96,14 +96,22 @@ final class RunUpkeep {
         }
     }
 
-    private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
-        Run run = stored.run();
+    public static boolean hasExpiredEntries(TableState state, Index index) {
+        return index.coverage().runs().values().stream().anyMatch(stored -> deadRows(state, stored.run()) > 0);
+    }
+
+    private static long deadRows(TableState state, Run run) {
         // A run that is newer than the state may cover files that the state has not heard of.
-        long deadRows = run.rows()
+        return run.rows()
                 - run.retaining(id -> id >= state.files().nextId() || state.retains(id))
                         .coveredRows()
                         .asLongStream()
                         .sum();
+    }
+
+    private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
+        Run run = stored.run();
+        long deadRows = deadRows(state, run);
         boolean cheap =
                 effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
         return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || deadRows * 2 >= run.rows());

@@ -43,6 +43,11 @@ public record TablePaths(String tableId) implements Origin {
         return "incoming/" + tableId + "/";
     }
 
+    /** Lists of the files outside the store that the table no longer needs. */
+    public String released() {
+        return root() + "released/";
+    }
+
     /** The start of every name that is written under one pin, before it gets its {@link Spread} tag. */
     public String workPrefix(long pin) {
         return work() + pin + "-";

@@ -28,7 +28,8 @@ public record ServerApi(
                         new TableRoutes(context, server, imports).routes(),
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
                                 .routes(),
-                        new IndexRoutes(server, context.scheduler()).routes(),
+                        new UpkeepRoutes(context, server).routes(),
+new IndexRoutes(server, context.scheduler()).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
                                 .routes(),

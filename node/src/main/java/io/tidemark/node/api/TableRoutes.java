@@ -26,7 +26,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tables, their columns and their upkeep. */
+/** Tables and their columns. */
 record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
     private static final Logger LOG = LoggerFactory.getLogger(TableRoutes.class);
     private static final long DEFAULT_EVENTS = 100;
@@ -40,8 +40,6 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 Route.json("POST", Paths.TABLE + "/columns", Lane.CONTROL, this::addColumn),
                 Route.json("GET", Paths.TABLE + "/timeline", Lane.CONTROL, this::timeline)
                         .withQuery("limit"),
-                Route.json("POST", Paths.TABLE + "/compact", Lane.UPKEEP, this::compact),
-                Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
                 Route.json("GET", "/v1/columns", Lane.CONTROL, this::fileColumns)
                         .withQuery("file")
                         .needing(Access.WRITE),
@@ -85,19 +83,6 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 .map(Views::event)
                 .toList();
         return Map.of("events", latestFirst.reversed());
-    }
-
-    private Object compact(Exchange exchange) {
-        Compact command = new Compact(exchange.fields("purge").flag("purge"));
-        return Map.of("instant", Target.of(server, exchange).execute(command));
-    }
-
-    private Object clean(Exchange exchange) {
-        Fields request = exchange.fields("retain_seconds", "purge");
-        Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
-        Target.of(server, exchange).execute(command);
-        TableState cleaned = state(exchange);
-        return Json.object().put("instant", cleaned.instant()).put("oldest_instant", cleaned.horizon());
     }
 
     private Object fileColumns(Exchange exchange) {

@@ -115,7 +115,7 @@ paths:
               properties:
                 purge: {type: boolean, description: Rewrite every file that has a dead row}
       responses:
-        "200": {$ref: "#/components/responses/Instant"}
+        "200": {$ref: "#/components/responses/Upkeep"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/clean:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -133,17 +133,48 @@ paths:
                 retain_seconds: {type: integer, minimum: 0, description: For this round only}
                 purge: {type: boolean, description: Rewrite every run that has an entry of an expired file}
       responses:
+        "200": {$ref: "#/components/responses/Upkeep"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/repair:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: repair
+      summary: Accept files again that were restored or touched. If any stay unreadable, `damaged` names them.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                give_up: {type: array, items: {type: string}, description: "Unreadable files to remove, with their rows"}
+                trust: {type: boolean, description: Accept files with their old size and footer and no other proof}
+                digest: {type: boolean, description: Also read every file taken in place that has no digest yet}
+      responses:
         "200":
-          description: The instants that can still be read
+          description: What was done
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [instant, oldest_instant]
+                required: [instant, oldest_instant, accepted, reindexed]
                 properties:
                   instant: {$ref: "#/components/schemas/Long"}
                   oldest_instant: {$ref: "#/components/schemas/Long"}
+                  accepted: {type: integer, description: Files that are the same as before}
+                  reindexed: {type: integer, description: "Files that were taken in afresh, for lack of proof"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/unerased:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: listUnerased
+      summary: List what still holds deleted or overwritten rows
+      parameters:
+        - {name: only, in: query, schema: {enum: [imported], type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 500000, default: 1000}}
+      responses:
+        "200": {$ref: "#/components/responses/Upkeep"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/parts:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -529,6 +560,29 @@ components:
       description: The table's id and instant, read before each attempt, as ID:INSTANT. It makes a late copy harmless.
       schema: {type: string}
   responses:
+    Upkeep:
+      description: The table's instants. A purge or a listing also names what may still hold erased rows.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [instant]
+            properties:
+              instant: {$ref: "#/components/schemas/Long"}
+              oldest_instant: {$ref: "#/components/schemas/Long"}
+              more: {type: boolean, description: The list was cut short}
+              left:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [location, reason, rows, advice]
+                  properties:
+                    location: {type: string}
+                    reason: {type: string, enum: [dead_rows, retained, released, unsettled, index_entries, unreferenced, old_version]}
+                    rows: {type: integer, description: Erased rows that it is known to hold}
+                    advice: {type: string}
     Table:
       description: The table
       content:

@@ -1,5 +1,7 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.store.OldVersion;
+import java.util.function.Predicate;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.store.Locations;
@@ -135,13 +137,9 @@ public final class S3Store implements ObjectStore {
     public void delete(List<String> locations) {
         List<ObjectIdentifier> keys = locations.stream()
                 .map(location ->
-                        ObjectIdentifier.builder().key(own(location).key()).build())
+                        ObjectIdentifier.builder().key(below(Locations.requireDeletable(location)).key()).build())
                 .toList();
-        List<S3Error> errors = new ArrayList<>();
-        for (int start = 0; start < keys.size(); start += KEYS_PER_REQUEST) {
-            errors.addAll(deleteTogether(
-                    keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST)), DELETE_ATTEMPTS));
-        }
+        List<S3Error> errors = deleteAll(client, root, keys);
         if (!errors.isEmpty()) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Cannot delete " + errors.size() + " of " + keys.size() + " objects, such as s3://" + root.bucket()
@@ -149,8 +147,17 @@ public final class S3Store implements ObjectStore {
         }
     }
 
+    static List<S3Error> deleteAll(S3Client client, S3Address root, List<ObjectIdentifier> keys) {
+        List<S3Error> errors = new ArrayList<>();
+        for (int start = 0; start < keys.size(); start += KEYS_PER_REQUEST) {
+            errors.addAll(deleteTogether(client, root,
+                    keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST)), DELETE_ATTEMPTS));
+        }
+        return errors;
+    }
+
     /** Returns the errors that are left. The SDK does not repeat those of single keys. */
-    private List<S3Error> deleteTogether(List<ObjectIdentifier> keys, int attempts) {
+    private static List<S3Error> deleteTogether(S3Client client, S3Address root, List<ObjectIdentifier> keys, int attempts) {
         DeleteObjectsResponse reply = S3Errors.call(
                 "delete from",
                 root,
@@ -162,7 +169,12 @@ public final class S3Store implements ObjectStore {
         Set<String> failed = errors.stream().map(S3Error::key).collect(Collectors.toSet());
         List<ObjectIdentifier> again =
                 keys.stream().filter(key -> failed.contains(key.key())).toList();
-        return again.isEmpty() || attempts == 1 ? errors : deleteTogether(again, attempts - 1);
+        return again.isEmpty() || attempts == 1 ? errors : deleteTogether(client, root, again, attempts - 1);
+    }
+
+    @Override
+    public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+        return new S3Versions(client, root).erase(Locations.requireFolder(folder), deletedByMillis, spared);
     }
 
     @Override

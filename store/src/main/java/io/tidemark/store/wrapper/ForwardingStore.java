@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import java.util.function.Predicate;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Place;
@@ -106,6 +107,11 @@ public abstract class ForwardingStore implements ObjectStore {
         if (!locations.isEmpty()) {
             run(RequestKind.DELETE, 0, () -> inner.delete(locations));
         }
+    }
+
+    @Override
+    public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+        return inner.eraseOldVersions(folder, deletedByMillis, spared);
     }
 
     @Override

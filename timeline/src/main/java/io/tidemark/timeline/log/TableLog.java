@@ -57,9 +57,13 @@ public final class TableLog {
     public TableLog(ObjectStore store, String tableId, int readableLevel) {
         this.store = store;
         this.readableLevel = readableLevel;
-        this.slots = "log/" + tableId + "/slots/";
-        this.checkpoints = "log/" + tableId + "/checkpoints/";
-        this.boundaries = "log/" + tableId + "/boundaries/";
+        this.slots = folderOf(tableId) + "slots/";
+        this.checkpoints = folderOf(tableId) + "checkpoints/";
+        this.boundaries = folderOf(tableId) + "boundaries/";
+    }
+
+    public static String folderOf(String tableId) {
+        return "log/" + tableId + "/";
     }
 
     /** Writes the first slot of a table that nobody else knows of yet. */

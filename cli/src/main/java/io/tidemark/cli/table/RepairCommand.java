@@ -1,0 +1,48 @@
+package io.tidemark.cli.table;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Option;
+import io.tidemark.client.RepairOutcome;
+import io.tidemark.client.Table;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cli.common.Words;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "repair",
+        description = {
+            "Accept imported files again after they were restored or touched, or give up lost ones.",
+            "Workers read each such file. It fails, after doing all else, if any stay unreadable."
+        },
+        footer = {"  tidemark repair parcels", "  tidemark repair parcels --give-up s3://lake/parcels/17.parquet"})
+public final class RepairCommand extends TableBoundCommand {
+    @Option(
+            names = "--give-up",
+            paramLabel = "FILE",
+            description = "Remove this unreadable file for good, with its rows and all instants that held it. Repeat it for more.")
+    private List<String> giveUp = new ArrayList<>();
+
+    @Option(
+            names = "--trust",
+            description = "Vouch for files that have their old size and footer and no other proof. If their rows have moved, the wrong ones count as deleted.")
+    private boolean trust;
+
+    @Option(
+            names = "--digest",
+            description = "Also read every imported file that has no digest yet, so that a later repair has proof.")
+    private boolean digest;
+
+    @Override
+    protected void run(TidemarkClient client, Table table) throws IOException {
+        RepairOutcome done = WorkerWatch.await(client, terminal(), () -> table.upkeep().repair(giveUp, trust, digest));
+        String withdrawn = (done.reindexed() == 0 ? "" : ", indexes " + Words.count(done.reindexed(), "file") + " afresh for lack of proof")
+                + (giveUp.isEmpty() ? "" : ", gave up " + Words.count(giveUp.size(), "file"));
+        report(
+                done,
+                "Repaired " + table.name() + ": accepted " + Words.count(done.accepted(), "file") + " again" + withdrawn
+                        + ". The oldest readable instant is " + done.oldestInstant() + ".");
+    }
+}

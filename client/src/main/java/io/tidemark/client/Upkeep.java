@@ -1,0 +1,55 @@
+package io.tidemark.client;
+
+import io.tidemark.client.http.Call;
+import java.time.Duration;
+import io.tidemark.client.http.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.client.http.Servers;
+/** A table's erasure and repair. */
+public final class Upkeep {
+    private final Table table;
+    private final Servers servers;
+    private final String path;
+
+    Upkeep(Table table, Servers servers, String path) {
+        this.table = table;
+        this.servers = servers;
+        this.path = path;
+    }
+
+    /** As {@link Table#compact(boolean)}. A purge says what is left. */
+    public UpkeepOutcome compact(boolean purge) {
+        return Json.as(UpkeepOutcome.class,
+                servers.json(Call.post(path + "/compact", Json.object().put("purge", purge)).asLengthy()));
+    }
+
+    /** As {@link Table#clean(Duration, boolean)}. A purge says what is left. */
+    public UpkeepOutcome clean(@Nullable Duration retention, boolean purge) {
+        ObjectNode body =
+                retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
+        return Json.as(UpkeepOutcome.class, table.alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy()));
+    }
+
+    /** Lists what still holds deleted or overwritten rows. */
+    public UpkeepOutcome unerased(boolean onlyImported, int limit) {
+        String query = "?limit=" + limit + (onlyImported ? "&only=imported" : "");
+        return Json.as(UpkeepOutcome.class, servers.json(Call.get(path + "/unerased" + query).asLengthy()));
+    }
+
+    /** Accepts files again that were restored or touched. Throws {@code damaged}, naming them, if any stay unreadable. */
+    public RepairOutcome repair() {
+        return repair(List.of(), false, false);
+    }
+
+    /**
+     * @param giveUp unreadable files to remove, with their rows and all instants that held them
+     * @param trust accept files that have their old size and footer and no other proof
+     * @param digest also read every file taken in place that has no digest yet, so that a later repair has proof
+     */
+    public RepairOutcome repair(List<String> giveUp, boolean trust, boolean digest) {
+        ObjectNode body = Json.object().put("trust", trust).put("digest", digest).putPOJO("give_up", giveUp);
+        return Json.as(RepairOutcome.class, table.alter(Call.post(path + "/repair", body).asLengthy()));
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.engine.command.Clean;
+import java.util.stream.Collectors;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.engine.NodeContext;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import java.util.Optional;
+import io.tidemark.node.http.Route;
+import io.tidemark.engine.cluster.server.Server;
+import java.util.stream.Stream;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.engine.cleanup.Unerased;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.timeline.state.DataFile;
+
+/** Compaction, cleanup, erasure and repair. */
+record UpkeepRoutes(NodeContext context, Server server) {
+    private static final long DEFAULT_LISTED = 1000;
+    private static final long MOST_LISTED = 500_000;
+
+    List<Route> routes() {
+        return List.of(
+                Route.json("POST", Paths.TABLE + "/compact", Lane.UPKEEP, this::compact),
+                Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
+                Route.json("POST", Paths.TABLE + "/repair", Lane.UPKEEP, this::repair),
+                Route.json("GET", Paths.TABLE + "/unerased", Lane.UPKEEP, this::unerased)
+                        .withQuery("only", "limit"));
+    }
+
+    private Object compact(Exchange exchange) {
+        Compact command = new Compact(exchange.fields("purge").flag("purge"));
+        ObjectNode reply = Json.object().put("instant", Target.of(server, exchange).execute(command));
+        return command.purge() ? withLeft(reply, new Unerased(context, state(exchange)).all(false), DEFAULT_LISTED) : reply;
+    }
+
+    private Object clean(Exchange exchange) {
+        Fields request = exchange.fields("retain_seconds", "purge");
+        Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
+        Target.of(server, exchange).execute(command);
+        TableState cleaned = state(exchange);
+        return command.purge()
+                ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)
+                : instants(cleaned);
+    }
+
+    private Object repair(Exchange exchange) {
+        Fields request = exchange.fields("give_up", "trust", "digest");
+        Target target = Target.of(server, exchange);
+        target.execute(new Repair(
+                request.optionalTexts("give_up").orElse(List.of()), request.flag("trust"), request.flag("digest")));
+        TableState before = target.table();
+        TableState after = state(exchange);
+        Map<String, DataFile> earlier = before.filesAt(before.instant())
+                .collect(Collectors.toMap(file -> file.source().location(), file -> file, (first, _) -> first));
+        int accepted = 0;
+        int reindexed = 0;
+        for (DataFile file : after.filesAt(after.instant()).toList()) {
+            if (earlier.get(file.source().location()) instanceof DataFile old) {
+                reindexed += old.id() != file.id() ? 1 : 0;
+                accepted += old.id() == file.id() && !Objects.equals(old.source().etag(), file.source().etag()) ? 1 : 0;
+            }
+        }
+        return instants(after).put("accepted", accepted).put("reindexed", reindexed);
+    }
+
+    private Object unerased(Exchange exchange) {
+        Optional<String> only = exchange.query("only");
+        long limit = exchange.queryInteger("limit").orElse(DEFAULT_LISTED);
+        if (!only.orElse("imported").equals("imported") || limit < 0 || limit > MOST_LISTED) {
+            throw ErrorCode.INVALID.error("Invalid query: only takes 'imported', and limit 0 to " + MOST_LISTED);
+        }
+        TableState state = state(exchange);
+        Unerased unerased = new Unerased(context, state);
+        return withLeft(instants(state), only.isPresent() ? unerased.imported() : unerased.all(false), limit);
+    }
+
+    private static ObjectNode withLeft(ObjectNode reply, Stream<Unerased.Holder> holders, long limit) {
+        List<Unerased.Holder> found = holders.limit(limit + 1).toList();
+        ArrayNode left = reply.putArray("left");
+        found.stream().limit(limit).forEach(holder -> left.addObject()
+                .put("location", holder.uri())
+                .put("reason", Views.lowerCase(holder.reason()))
+                .put("rows", holder.rows())
+                .put("advice", holder.advice()));
+        return reply.put("more", found.size() > limit);
+    }
+
+    private static ObjectNode instants(TableState state) {
+        return Json.object().put("instant", state.instant()).put("oldest_instant", state.horizon());
+    }
+
+    private TableState state(Exchange exchange) {
+        return server.table(Paths.table(exchange));
+    }
+}
