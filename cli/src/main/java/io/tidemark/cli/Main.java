@@ -1,7 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.cli.table.RepairCommand;
-import io.tidemark.cli.table.UnerasedCommand;
 import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
@@ -12,8 +10,10 @@ import io.tidemark.cli.read.LookupCommand;
 import io.tidemark.cli.read.ScanCommand;
 import io.tidemark.cli.table.CleanCommand;
 import io.tidemark.cli.table.CompactCommand;
+import io.tidemark.cli.table.RepairCommand;
 import io.tidemark.cli.table.TableCommand;
 import io.tidemark.cli.table.TimelineCommand;
+import io.tidemark.cli.table.UnerasedCommand;
 import io.tidemark.cli.write.DeleteCommand;
 import io.tidemark.cli.write.ImportCommand;
 import io.tidemark.cli.write.WriteCommand;
@@ -49,8 +49,8 @@ public final class Main implements Terminal.Owner {
             TimelineCommand.class,
             CompactCommand.class,
             CleanCommand.class,
-UnerasedCommand.class,
-RepairCommand.class,
+            UnerasedCommand.class,
+            RepairCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);
 

@@ -80,11 +80,19 @@ public final class Table {
                         .asLengthy());
     }
 
-    /** As {@link #register}, except that the first import into a table reads only footers and supersedes nothing. */
+    /**
+     * As {@link #register}, except that compaction leaves the files in place until it is asked, and that the first
+     * import into a table reads only footers and supersedes nothing.
+     */
     public CommitOutcome importFiles(String requestId, List<String> fileUris) {
-        return outcome(
-                requestId,
-                commitCall(requestId, Json.object().putPOJO("files", fileUris)).asLengthy());
+        return importFiles(requestId, fileUris, false);
+    }
+
+    /** With {@code upsert}, a first import resolves duplicate keys too. */
+    public CommitOutcome importFiles(String requestId, List<String> fileUris, boolean upsert) {
+        ObjectNode body =
+                Json.object().putPOJO("files", fileUris).put("import", true).put("upsert", upsert);
+        return outcome(requestId, commitCall(requestId, body).asLengthy());
     }
 
     public Rows scan() {

@@ -14,6 +14,7 @@ public record TableInfo(
         List<ColumnDefinition> columns,
         List<String> key,
         long retainSeconds,
+        long eraseSeconds,
         long instant,
         long oldestInstant,
         long files,

@@ -97,10 +97,23 @@ public final class TidemarkClient implements AutoCloseable {
      */
     public Table createTable(
             String name, List<ColumnDefinition> columns, List<String> key, @Nullable Duration retention) {
+        return createTable(name, columns, key, retention, null);
+    }
+
+    /** @param erasure how long a dead row may stay in a file, even an imported one; null for the default, which spares those */
+    public Table createTable(
+            String name,
+            List<ColumnDefinition> columns,
+            List<String> key,
+            @Nullable Duration retention,
+            @Nullable Duration erasure) {
         ObjectNode body =
                 Json.object().put("name", name).putPOJO("columns", columns).putPOJO("key", key);
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
+        }
+        if (erasure != null) {
+            body.put("erase_seconds", erasure.toSeconds());
         }
         Table table = table(name);
         Repeats.create(() -> post("/v1/tables", body), () -> {

@@ -1,12 +1,13 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Call;
-import java.time.Duration;
 import io.tidemark.client.http.Json;
+import io.tidemark.client.http.Servers;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.client.http.Servers;
+
 /** A table's erasure and repair. */
 public final class Upkeep {
     private final Table table;
@@ -21,21 +22,27 @@ public final class Upkeep {
 
     /** As {@link Table#compact(boolean)}. A purge says what is left. */
     public UpkeepOutcome compact(boolean purge) {
-        return Json.as(UpkeepOutcome.class,
-                servers.json(Call.post(path + "/compact", Json.object().put("purge", purge)).asLengthy()));
+        return Json.as(
+                UpkeepOutcome.class,
+                servers.json(Call.post(path + "/compact", Json.object().put("purge", purge))
+                        .asLengthy()));
     }
 
     /** As {@link Table#clean(Duration, boolean)}. A purge says what is left. */
     public UpkeepOutcome clean(@Nullable Duration retention, boolean purge) {
         ObjectNode body =
                 retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
-        return Json.as(UpkeepOutcome.class, table.alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy()));
+        return Json.as(
+                UpkeepOutcome.class,
+                table.alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy()));
     }
 
     /** Lists what still holds deleted or overwritten rows. */
     public UpkeepOutcome unerased(boolean onlyImported, int limit) {
         String query = "?limit=" + limit + (onlyImported ? "&only=imported" : "");
-        return Json.as(UpkeepOutcome.class, servers.json(Call.get(path + "/unerased" + query).asLengthy()));
+        return Json.as(
+                UpkeepOutcome.class,
+                servers.json(Call.get(path + "/unerased" + query).asLengthy()));
     }
 
     /** Accepts files again that were restored or touched. Throws {@code damaged}, naming them, if any stay unreadable. */
@@ -49,7 +56,10 @@ public final class Upkeep {
      * @param digest also read every file taken in place that has no digest yet, so that a later repair has proof
      */
     public RepairOutcome repair(List<String> giveUp, boolean trust, boolean digest) {
-        ObjectNode body = Json.object().put("trust", trust).put("digest", digest).putPOJO("give_up", giveUp);
-        return Json.as(RepairOutcome.class, table.alter(Call.post(path + "/repair", body).asLengthy()));
+        ObjectNode body =
+                Json.object().put("trust", trust).put("digest", digest).putPOJO("give_up", giveUp);
+        return Json.as(
+                RepairOutcome.class,
+                table.alter(Call.post(path + "/repair", body).asLengthy()));
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import java.util.List;
 import java.util.Objects;
+
 /**
  * What a round of upkeep leaves.
  *

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,9 +165,10 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
-        return (folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder))).stream()
-                .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
-                .toList();
+        return (folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder)))
+                .stream()
+                        .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
+                        .toList();
     }
 
     @Override

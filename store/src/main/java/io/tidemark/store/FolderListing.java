@@ -69,7 +69,8 @@ final class FolderListing {
                 if (!own) {
                     String uri = path.toUri().toString();
                     entries.add(new Entry(path, uri, uri.endsWith("/")));
-                } else if (PendingFile.isNamed(name) || (name.startsWith(".") && !Locations.writtenByClients(location))) {
+                } else if (PendingFile.isNamed(name)
+                        || (name.startsWith(".") && !Locations.writtenByClients(location))) {
                     PendingFile.removeIfAbandoned(folders, path);
                 } else {
                     boolean isFolder = Files.isDirectory(path);

@@ -149,7 +149,9 @@ public final class FolderStore implements ObjectStore {
 
     @Override
     public void delete(List<String> locations) {
-        List<Path> paths = locations.stream().map(key -> root.resolve(Locations.requireDeletable(key))).toList();
+        List<Path> paths = locations.stream()
+                .map(key -> root.resolve(Locations.requireDeletable(key)))
+                .toList();
         Set<Path> changed = new LinkedHashSet<>();
         for (Path path : paths) {
             if (!Files.isDirectory(path) && call("delete", path.toString(), () -> Files.deleteIfExists(path))) {

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.function.Predicate;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
@@ -8,6 +7,7 @@ import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

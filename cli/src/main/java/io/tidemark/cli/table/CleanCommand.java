@@ -1,15 +1,14 @@
 package io.tidemark.cli.table;
 
-import io.tidemark.iceberg.metadata.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.client.UpkeepOutcome;
 import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.UpkeepOutcome;
+import io.tidemark.iceberg.metadata.Json;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,10 +30,13 @@ public final class CleanCommand extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        UpkeepOutcome outcome = WorkerWatch.await(client, terminal(), () -> table.upkeep().clean(retention, purge));
+        UpkeepOutcome outcome =
+                WorkerWatch.await(client, terminal(), () -> table.upkeep().clean(retention, purge));
         ObjectNode result = Json.object().put("oldest_instant", outcome.oldestInstant());
         report(purge ? UnerasedCommand.withLeft(result, outcome) : result, () -> {
-            terminal().println("Cleaned " + table.name() + ". The oldest readable instant is " + outcome.oldestInstant() + ".");
+            terminal()
+                    .println("Cleaned " + table.name() + ". The oldest readable instant is " + outcome.oldestInstant()
+                            + ".");
             if (purge) {
                 UnerasedCommand.print(terminal(), outcome);
             }

@@ -33,12 +33,20 @@ public final class NewTableOptions {
             description = "How long older instants stay readable. Default: 1h.")
     private @Nullable Duration retention;
 
+    @Option(
+            names = "--erase",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description =
+                    "Rewrite a file this long after a row in it died, even an imported one. Default: 10d, and imported files stay.")
+    private @Nullable Duration erasure;
+
     List<String> key() {
         return key;
     }
 
     public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns) {
-        return client.createTable(name, columns, key, retention);
+        return client.createTable(name, columns, key, retention, erasure);
     }
 
     /** As the properties of an Iceberg table. */
@@ -50,16 +58,20 @@ public final class NewTableOptions {
         if (retention != null) {
             properties.put(ServedProperties.RETAIN_SECONDS, String.valueOf(retention.toSeconds()));
         }
+        if (erasure != null) {
+            properties.put(ServedProperties.ERASE_SECONDS, String.valueOf(erasure.toSeconds()));
+        }
         return properties;
     }
 
     /** Refuses options that an existing table would silently ignore. */
     public void checkMatches(TableInfo table) {
-        if ((!key.isEmpty() && !key.equals(table.key()))
+        if ((erasure != null && erasure.toSeconds() != table.eraseSeconds())
+                || (!key.isEmpty() && !key.equals(table.key()))
                 || (retention != null && retention.toSeconds() != table.retainSeconds())) {
             throw ErrorCode.EXISTS.error("Table '" + table.name() + "' already exists, with the key " + table.key()
                     + " and a retention of " + Durations.text(Duration.ofSeconds(table.retainSeconds()))
-                    + ". Leave out --key and --retain, or choose another name.");
+                    + ". Leave out --key, --retain and --erase, or choose another name.");
         }
     }
 }

@@ -1,15 +1,15 @@
 package io.tidemark.cli.table;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Option;
+import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.cli.common.Words;
 import io.tidemark.client.RepairOutcome;
 import io.tidemark.client.Table;
-import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.cli.common.Words;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "repair",
@@ -22,12 +22,14 @@ public final class RepairCommand extends TableBoundCommand {
     @Option(
             names = "--give-up",
             paramLabel = "FILE",
-            description = "Remove this unreadable file for good, with its rows and all instants that held it. Repeat it for more.")
+            description =
+                    "Remove this unreadable file for good, with its rows and all instants that held it. Repeat it for more.")
     private List<String> giveUp = new ArrayList<>();
 
     @Option(
             names = "--trust",
-            description = "Vouch for files that have their old size and footer and no other proof. If their rows have moved, the wrong ones count as deleted.")
+            description =
+                    "Vouch for files that have their old size and footer and no other proof. If their rows have moved, the wrong ones count as deleted.")
     private boolean trust;
 
     @Option(
@@ -37,8 +39,11 @@ public final class RepairCommand extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        RepairOutcome done = WorkerWatch.await(client, terminal(), () -> table.upkeep().repair(giveUp, trust, digest));
-        String withdrawn = (done.reindexed() == 0 ? "" : ", indexes " + Words.count(done.reindexed(), "file") + " afresh for lack of proof")
+        RepairOutcome done =
+                WorkerWatch.await(client, terminal(), () -> table.upkeep().repair(giveUp, trust, digest));
+        String withdrawn = (done.reindexed() == 0
+                        ? ""
+                        : ", indexes " + Words.count(done.reindexed(), "file") + " afresh for lack of proof")
                 + (giveUp.isEmpty() ? "" : ", gave up " + Words.count(giveUp.size(), "file"));
         report(
                 done,

@@ -1,16 +1,16 @@
 package io.tidemark.cli.table;
 
-import java.io.IOException;
-import io.tidemark.iceberg.metadata.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import picocli.CommandLine.Option;
-import io.tidemark.client.Table;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Terminal;
+import io.tidemark.cli.common.Words;
+import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.UpkeepOutcome;
-import io.tidemark.cli.common.Words;
+import io.tidemark.iceberg.metadata.Json;
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "unerased",
@@ -34,7 +34,10 @@ public final class UnerasedCommand extends TableBoundCommand {
     }
 
     static void print(Terminal terminal, UpkeepOutcome outcome) {
-        terminal.println(outcome.left().isEmpty() && !outcome.more() ? "Found nothing that holds erased rows." : "These may still hold erased rows:");
+        terminal.println(
+                outcome.left().isEmpty() && !outcome.more()
+                        ? "Found nothing that holds erased rows."
+                        : "These may still hold erased rows:");
         for (UpkeepOutcome.Holder holder : outcome.left()) {
             String rows = holder.rows() == 0 ? "" : " (" + Words.count(holder.rows(), "row") + ")";
             terminal.println(Words.printable("  " + holder.location() + rows + ": " + holder.advice()));

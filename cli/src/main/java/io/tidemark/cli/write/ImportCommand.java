@@ -130,7 +130,7 @@ public final class ImportCommand extends CommittingCommand {
             options.create(client, table.name(), client.columnsOf(uris.getFirst()));
         }
         try {
-            return commit(requestId -> upsert ? table.register(requestId, uris) : table.importFiles(requestId, uris));
+            return commit(requestId -> table.importFiles(requestId, uris, upsert));
         } catch (TidemarkException e) {
             if (create && e.code() == ErrorCode.INVALID) {
                 throw e.code()

@@ -1,9 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
-import io.tidemark.store.OldVersion;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
@@ -12,6 +8,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
@@ -19,14 +16,17 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** First moves the horizon on the timeline, then deletes the objects that nothing names any more. */
 public final class Cleanup {
     private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
-private static final int FILES_PER_RECORD = 1000;
+    private static final int FILES_PER_RECORD = 1000;
     private static final int OBJECTS_PER_TASK = 1000;
 
     private final Term term;
@@ -75,7 +75,12 @@ private static final int FILES_PER_RECORD = 1000;
             return;
         }
         for (List<Long> files : dead.isEmpty() ? List.of(dead) : Groups.ofSize(dead, FILES_PER_RECORD)) {
-new ReleasedFiles(term.node(), state.paths()).add(state, files.stream().map(id -> Objects.requireNonNull(state.file(id))).toList());
+            new ReleasedFiles(term.node(), state.paths())
+                    .add(
+                            state,
+                            files.stream()
+                                    .map(id -> Objects.requireNonNull(state.file(id)))
+                                    .toList());
             term.scheduler()
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
@@ -99,11 +104,14 @@ new ReleasedFiles(term.node(), state.paths()).add(state, files.stream().map(id -
     /** A versioned bucket keeps what cleanup has deleted. That may stay for the table's period of erasure, as a backup. */
     public void eraseOldVersions() {
         TableState state = term.confirmedState();
-        long deletedBy = term.scheduler().nowMillis() - state.header().retention().eraseSeconds() * 1000;
-        new Unerased(term.node(), state).eraseOldVersions(deletedBy).stream()
-                .filter(OldVersion::stuck)
-                .findFirst()
-                .ifPresent(old -> LOG.warn("Erased rows of table {} stay in {}: {}", state.name(), old.location(), old.why()));
+        long deletedBy =
+                term.scheduler().nowMillis() - state.header().retention().eraseSeconds() * 1000;
+        new Unerased(term.node(), state)
+                .eraseOldVersions(deletedBy).stream()
+                        .filter(OldVersion::stuck)
+                        .findFirst()
+                        .ifPresent(old -> LOG.warn(
+                                "Erased rows of table {} stay in {}: {}", state.name(), old.location(), old.why()));
     }
 
     private void voidAbandoned(List<String> incoming, Retention retention, Effort effort) {

@@ -1,17 +1,18 @@
 package io.tidemark.engine.cleanup;
 
-import java.nio.ByteBuffer;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.core.Envelope;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.identity.FileIdentity;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
-import io.tidemark.engine.NodeContext;
 import java.util.Set;
-import io.tidemark.timeline.log.Smile;
 import java.util.stream.Stream;
-import io.tidemark.format.part.TablePaths;
-import io.tidemark.timeline.state.TableState;
+
 /**
  * Remembers the files outside the store that compaction has replaced. They are their owner's to delete, and hold
  * erased rows until then. There is no end to them, so they are kept beside the table's state and not in it.
@@ -33,7 +34,11 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
                 .map(file -> new Released(file.source().location(), file.deadRows()))
                 .toList();
         if (!files.isEmpty()) {
-            String name = String.format(Locale.ROOT, "%016d-%s", expiring.getFirst().id(), node.scheduler().uniqueName());
+            String name = String.format(
+                    Locale.ROOT,
+                    "%016d-%s",
+                    expiring.getFirst().id(),
+                    node.scheduler().uniqueName());
             node.store().put(paths.released() + name, FORMAT.seal(Smile.write(new Stored(files))));
         }
     }
@@ -50,7 +55,9 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
             byte[] bytes = new byte[body.remaining()];
             body.get(bytes);
             List<Released> files = Smile.read(bytes, Stored.class).files();
-            Set<String> present = identity.find(files.stream().map(Released::location).toList()).keySet();
+            Set<String> present = identity.find(
+                            files.stream().map(Released::location).toList())
+                    .keySet();
             return files.stream().filter(file -> present.contains(file.location()));
         });
     }

@@ -1,17 +1,18 @@
 package io.tidemark.engine.cleanup;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.List;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
-import io.tidemark.engine.index.RunUpkeep;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Finds what still holds, or may hold, bytes of rows that were deleted or overwritten. */
 public record Unerased(NodeContext node, TableState state) {
     public enum Reason {
@@ -63,8 +64,16 @@ public record Unerased(NodeContext node, TableState state) {
                 .filter(file -> file.source().outsideStore() == outsideStore)
                 .filter(file -> file.removed() ? ReleasedFiles.mayHoldErasedRows(state, file) : file.deadRows() > 0)
                 .map(file -> file.removed()
-                        ? holder(file.source().location(), Reason.RETAINED, file.deadRows(), "older instants need it: run `tidemark clean --retain 0s --purge`")
-                        : holder(file.source().location(), Reason.DEAD_ROWS, file.deadRows(), "it is in use: run `tidemark compact --purge`"));
+                        ? holder(
+                                file.source().location(),
+                                Reason.RETAINED,
+                                file.deadRows(),
+                                "older instants need it: run `tidemark clean --retain 0s --purge`")
+                        : holder(
+                                file.source().location(),
+                                Reason.DEAD_ROWS,
+                                file.deadRows(),
+                                "it is in use: run `tidemark compact --purge`"));
     }
 
     private Stream<Holder> released() {
@@ -75,31 +84,50 @@ public record Unerased(NodeContext node, TableState state) {
         return new ReleasedFiles(node, state.paths())
                 .remaining()
                 .filter(file -> seen.add(file.location()))
-                .map(file -> holder(file.location(), Reason.RELEASED, file.deadRows(), "this table no longer needs it: delete it yourself"));
+                .map(file -> holder(
+                        file.location(),
+                        Reason.RELEASED,
+                        file.deadRows(),
+                        "this table no longer needs it: delete it yourself"));
     }
 
     private Stream<Holder> unsettled() {
         long keys = state.tail().keyCount();
         return keys == 0
                 ? Stream.empty()
-                : Stream.of(holder(state.paths().uploads(), Reason.UNSETTLED, 0,
-                        keys + " keys await settling, and any file may hold rows that they kill: run `tidemark compact`"));
+                : Stream.of(
+                        holder(
+                                state.paths().uploads(),
+                                Reason.UNSETTLED,
+                                0,
+                                keys
+                                        + " keys await settling, and any file may hold rows that they kill: run `tidemark compact`"));
     }
 
     private Stream<Holder> indexes() {
         return state.indexes().values().stream()
                 .filter(index -> index.building() || RunUpkeep.hasExpiredEntries(state, index))
-                .map(index -> holder(state.paths().work(), Reason.INDEX_ENTRIES, 0,
-                        "index " + index.name() + (index.building() ? " is being built: purge again once it is ready" : " has entries of expired files: run `tidemark clean --purge`")));
+                .map(index -> holder(
+                        state.paths().work(),
+                        Reason.INDEX_ENTRIES,
+                        0,
+                        "index " + index.name()
+                                + (index.building()
+                                        ? " is being built: purge again once it is ready"
+                                        : " has entries of expired files: run `tidemark clean --purge`")));
     }
 
     private Stream<Holder> unreferenced() {
         Set<String> named = Garbage.namedBy(state).collect(Collectors.toSet());
-        return Stream.of(state.paths().incoming(), state.paths().uploads(), state.paths().work())
+        return Stream.of(
+                        state.paths().incoming(),
+                        state.paths().uploads(),
+                        state.paths().work())
                 .flatMap(folder -> node.store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location)
                 .filter(location -> !named.contains(location))
-                .map(location -> holder(location, Reason.UNREFERENCED, 0, "cleanup deletes it once nothing can commit it"));
+                .map(location ->
+                        holder(location, Reason.UNREFERENCED, 0, "cleanup deletes it once nothing can commit it"));
     }
 
     private Holder holder(String location, Reason reason, long rows, String advice) {

@@ -45,7 +45,7 @@ public final class TableJobs {
     private final Rounds compactRounds;
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
-private final Rounds versionRounds;
+    private final Rounds versionRounds;
     private boolean compactionMayBeOwed = true;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
@@ -62,7 +62,7 @@ private final Rounds versionRounds;
         Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, headStart);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
-this.versionRounds = new Rounds(term, Duration.ofHours(1));
+        this.versionRounds = new Rounds(term, Duration.ofHours(1));
     }
 
     public void start() {

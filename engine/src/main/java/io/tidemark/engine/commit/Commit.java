@@ -24,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upsert never treat the files as a keyed table's first import
  * @param catalog takes the place of parts and files in a commit of the Iceberg catalog
+ * @param imports the files stay in place until their owner asks otherwise, as those of a table's first import do
  */
 public record Commit(
         String requestId,
         List<String> parts,
         List<String> files,
         boolean upsert,
-        @Nullable CatalogFiles catalog) implements Command {
+        @Nullable CatalogFiles catalog,
+        boolean imports)
+        implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
     /** A bulk import is slow whatever a build does. */
     private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
@@ -42,11 +45,11 @@ public record Commit(
     }
 
     public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
-        this(requestId, parts, files, upsert, null);
+        this(requestId, parts, files, upsert, null, false);
     }
 
     public static Commit of(String requestId, CatalogFiles catalog, boolean upsert) {
-        return new Commit(requestId, List.of(), List.of(), upsert, catalog);
+        return new Commit(requestId, List.of(), List.of(), upsert, catalog, false);
     }
 
     @Override

@@ -61,7 +61,7 @@ final class CommitLoader {
                 && Committed.neverWritten(state)
                 && commit.parts().isEmpty()
                 && !commit.upsert();
-        this.imports = Committed.neverWritten(state) && !commit.upsert();
+        this.imports = commit.imports() || (Committed.neverWritten(state) && !commit.upsert());
         this.tokens = commit.parts().stream().map(PartToken::parse).toList();
         this.catalog = commit.catalog();
         this.files = catalog == null

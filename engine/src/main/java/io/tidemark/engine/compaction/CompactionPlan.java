@@ -113,7 +113,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     }
 
     private boolean wasteful(DataFile file) {
-        return  file.deadRows() * 4L >= file.rows()
+        return file.deadRows() * 4L >= file.rows()
                 || (effort == Effort.REQUESTED && file.vector() != null && small(file, settings));
     }
 

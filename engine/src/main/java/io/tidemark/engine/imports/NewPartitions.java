@@ -78,7 +78,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 commit.parts(),
                 List.of(),
                 commit.upsert(),
-                new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE));
+                new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE),
+                commit.imports());
     }
 
     private void declare(TableState table, List<ParquetSource> sources) {

@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** Merges one index's runs, and rewrites those that hold entries of expired files. */
-final class RunUpkeep {
+public final class RunUpkeep {
     /** A task keeps its enclosures in this server's memory for as long as it waits. */
     private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
 

@@ -36,7 +36,7 @@ public final class MetadataFolder {
 
     /** A file's dead rows only ever grow, so their count tells one set of them from another. */
     public DeleteFile deletes(org.apache.iceberg.DataFile data, long fileId, RoaringBitmap dead) {
-        String name = "deletes-" + fileId + "-" + dead.getCardinality() + ".parquet";
+        String name = forThisAddress("deletes-" + fileId + "-" + dead.getCardinality() + ".parquet");
         long size = ensure(name, () -> PositionDeletes.encode(data.location(), dead));
         return view.deleteFile(data, path(name), size, dead.getCardinality());
     }
@@ -52,8 +52,9 @@ public final class MetadataFolder {
 
     /** Returns the list's path. The manifests are asked for only if the list does not exist yet. */
     public String manifestList(String name, Supplier<List<Manifest.Stored>> manifests) {
-        ensure(name, () -> Manifest.encodeList(manifests.get()));
-        return path(name);
+        String stored = forThisAddress(name);
+        ensure(stored, () -> Manifest.encodeList(manifests.get()));
+        return path(stored);
     }
 
     /** Returns the document's path. */
@@ -69,6 +70,11 @@ public final class MetadataFolder {
 
     public String path(String name) {
         return IcebergPaths.of(store, folder + name);
+    }
+
+    /** These files hold absolute paths, so a store that was restored at another address must not find its old ones. */
+    private String forThisAddress(String name) {
+        return digest(path("").getBytes(StandardCharsets.UTF_8)).substring(0, 8) + "-" + name;
     }
 
     private long ensure(String name, Supplier<byte[]> content) {

@@ -20,6 +20,9 @@ public final class ServedProperties {
     /** At creation: how long an instant stays readable. */
     public static final String RETAIN_SECONDS = "tidemark.retain-seconds";
 
+    /** At creation: how long a dead row may stay in a file, even an imported one. */
+    public static final String ERASE_SECONDS = "tidemark.erase-seconds";
+
     /** False makes an append fail when another commit came after the snapshot that it began from. */
     public static final String REBASE_APPENDS = "tidemark.rebase-appends";
 

@@ -48,7 +48,9 @@ public final class TableHeaders {
                 id,
                 name,
                 schemaOf(schema.columns(), keyNames, reservedIds),
-                retention(properties.remove(ServedProperties.RETAIN_SECONDS)),
+                retention(
+                        properties.remove(ServedProperties.RETAIN_SECONDS),
+                        properties.remove(ServedProperties.ERASE_SECONDS)),
                 false);
         return header.withProperties(
                 TreePMap.from(ServedProperties.storable(header, properties)).plusAll(schema.comments()));
@@ -88,9 +90,15 @@ public final class TableHeaders {
         }
     }
 
-    private static Retention retention(@Nullable String seconds) {
-        return seconds == null
-                ? Retention.DEFAULT
-                : Retention.DEFAULT.withInstantSeconds((Long) Values.parse(Type.Primitive.LONG, seconds));
+    private static Retention retention(@Nullable String retain, @Nullable String erase) {
+        return new Retention(
+                seconds(retain, Retention.DEFAULT.instantSeconds()),
+                Retention.DEFAULT.requestSeconds(),
+                seconds(erase, Retention.DEFAULT.eraseSeconds()),
+                erase == null);
+    }
+
+    private static long seconds(@Nullable String text, long otherwise) {
+        return text == null ? otherwise : (Long) Values.parse(Type.Primitive.LONG, text);
     }
 }

@@ -29,7 +29,7 @@ public record ServerApi(
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
                                 .routes(),
                         new UpkeepRoutes(context, server).routes(),
-new IndexRoutes(server, context.scheduler()).routes(),
+                        new IndexRoutes(server, context.scheduler()).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
                                 .routes(),

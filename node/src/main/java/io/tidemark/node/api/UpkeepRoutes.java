@@ -1,27 +1,27 @@
 package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.tidemark.engine.command.Clean;
-import java.util.stream.Collectors;
-import io.tidemark.engine.command.Compact;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.Unerased;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Repair;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.engine.NodeContext;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.Optional;
-import io.tidemark.node.http.Route;
-import io.tidemark.engine.cluster.server.Server;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.engine.cleanup.Unerased;
-import io.tidemark.engine.command.Repair;
-import io.tidemark.timeline.state.DataFile;
 
 /** Compaction, cleanup, erasure and repair. */
 record UpkeepRoutes(NodeContext context, Server server) {
@@ -39,8 +39,11 @@ record UpkeepRoutes(NodeContext context, Server server) {
 
     private Object compact(Exchange exchange) {
         Compact command = new Compact(exchange.fields("purge").flag("purge"));
-        ObjectNode reply = Json.object().put("instant", Target.of(server, exchange).execute(command));
-        return command.purge() ? withLeft(reply, new Unerased(context, state(exchange)).all(false), DEFAULT_LISTED) : reply;
+        ObjectNode reply =
+                Json.object().put("instant", Target.of(server, exchange).execute(command));
+        return command.purge()
+                ? withLeft(reply, new Unerased(context, state(exchange)).all(false), DEFAULT_LISTED)
+                : reply;
     }
 
     private Object clean(Exchange exchange) {
@@ -67,7 +70,11 @@ record UpkeepRoutes(NodeContext context, Server server) {
         for (DataFile file : after.filesAt(after.instant()).toList()) {
             if (earlier.get(file.source().location()) instanceof DataFile old) {
                 reindexed += old.id() != file.id() ? 1 : 0;
-                accepted += old.id() == file.id() && !Objects.equals(old.source().etag(), file.source().etag()) ? 1 : 0;
+                accepted += old.id() == file.id()
+                                && !Objects.equals(
+                                        old.source().etag(), file.source().etag())
+                        ? 1
+                        : 0;
             }
         }
         return instants(after).put("accepted", accepted).put("reindexed", reindexed);
@@ -87,11 +94,13 @@ record UpkeepRoutes(NodeContext context, Server server) {
     private static ObjectNode withLeft(ObjectNode reply, Stream<Unerased.Holder> holders, long limit) {
         List<Unerased.Holder> found = holders.limit(limit + 1).toList();
         ArrayNode left = reply.putArray("left");
-        found.stream().limit(limit).forEach(holder -> left.addObject()
-                .put("location", holder.uri())
-                .put("reason", Views.lowerCase(holder.reason()))
-                .put("rows", holder.rows())
-                .put("advice", holder.advice()));
+        found.stream()
+                .limit(limit)
+                .forEach(holder -> left.addObject()
+                        .put("location", holder.uri())
+                        .put("reason", Views.lowerCase(holder.reason()))
+                        .put("rows", holder.rows())
+                        .put("advice", holder.advice()));
         return reply.put("more", found.size() > limit);
     }
 

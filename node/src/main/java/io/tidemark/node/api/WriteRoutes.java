@@ -61,12 +61,14 @@ record WriteRoutes(
     }
 
     private Object commit(Exchange exchange) {
-        Fields request = exchange.fields("request_id", "parts", "files", "upsert");
+        Fields request = exchange.fields("request_id", "parts", "files", "upsert", "import");
         Commit commit = new Commit(
                 request.text("request_id"),
                 PartSeries.split(request.optionalTexts("parts").orElse(List.of())),
                 request.optionalTexts("files").orElse(List.of()),
-                request.flag("upsert"));
+                request.flag("upsert"),
+                null,
+                request.flag("import"));
         Scheduler clock = context.scheduler();
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();

@@ -221,6 +221,7 @@ paths:
                 parts: {$ref: "#/components/schemas/Texts"}
                 files: {$ref: "#/components/schemas/Texts"}
                 upsert: {type: boolean, description: Never treat this commit as a keyed table's first import}
+                import: {type: boolean, description: Compaction leaves the files in place until it is asked}
       responses:
         "200":
           description: The instant at which the request id committed

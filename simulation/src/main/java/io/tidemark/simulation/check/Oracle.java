@@ -163,7 +163,7 @@ public final class Oracle implements StoreWatcher {
         return objects.list(state().paths().root(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(location -> !neededAt(state().instant()).contains(location))
-.filter(location -> !location.startsWith(state().paths().released()))
+                .filter(location -> !location.startsWith(state().paths().released()))
                 .toList();
     }
 

@@ -1,12 +1,11 @@
 package io.tidemark.store.s3;
 
-import io.tidemark.store.OldVersion;
-import java.util.function.Predicate;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.OldVersion;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -136,8 +136,9 @@ public final class S3Store implements ObjectStore {
     @Override
     public void delete(List<String> locations) {
         List<ObjectIdentifier> keys = locations.stream()
-                .map(location ->
-                        ObjectIdentifier.builder().key(below(Locations.requireDeletable(location)).key()).build())
+                .map(location -> ObjectIdentifier.builder()
+                        .key(below(Locations.requireDeletable(location)).key())
+                        .build())
                 .toList();
         List<S3Error> errors = deleteAll(client, root, keys);
         if (!errors.isEmpty()) {
@@ -150,14 +151,18 @@ public final class S3Store implements ObjectStore {
     static List<S3Error> deleteAll(S3Client client, S3Address root, List<ObjectIdentifier> keys) {
         List<S3Error> errors = new ArrayList<>();
         for (int start = 0; start < keys.size(); start += KEYS_PER_REQUEST) {
-            errors.addAll(deleteTogether(client, root,
-                    keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST)), DELETE_ATTEMPTS));
+            errors.addAll(deleteTogether(
+                    client,
+                    root,
+                    keys.subList(start, Math.min(keys.size(), start + KEYS_PER_REQUEST)),
+                    DELETE_ATTEMPTS));
         }
         return errors;
     }
 
     /** Returns the errors that are left. The SDK does not repeat those of single keys. */
-    private static List<S3Error> deleteTogether(S3Client client, S3Address root, List<ObjectIdentifier> keys, int attempts) {
+    private static List<S3Error> deleteTogether(
+            S3Client client, S3Address root, List<ObjectIdentifier> keys, int attempts) {
         DeleteObjectsResponse reply = S3Errors.call(
                 "delete from",
                 root,

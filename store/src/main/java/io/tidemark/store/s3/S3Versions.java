@@ -1,21 +1,21 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.store.OldVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import io.tidemark.store.OldVersion;
-import java.util.function.Predicate;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Erases what a versioned bucket keeps of deleted objects. */
 record S3Versions(S3Client client, S3Address root) {
@@ -36,14 +36,17 @@ record S3Versions(S3Client client, S3Address root) {
                 requireRefusal(refusal);
                 return List.of(new OldVersion(
                         folder,
-                        "the bucket keeps old versions, and erasing them takes s3:ListBucketVersions and s3:DeleteObjectVersion", true));
+                        "the bucket keeps old versions, and erasing them takes s3:ListBucketVersions and s3:DeleteObjectVersion",
+                        true));
             }
         });
     }
 
     private boolean wasEverVersioned(String folder) {
         try {
-            return client.getBucketVersioning(request -> request.bucket(root.bucket())).statusAsString() != null;
+            return client.getBucketVersioning(request -> request.bucket(root.bucket()))
+                            .statusAsString()
+                    != null;
         } catch (S3Exception refusal) {
             requireRefusal(refusal);
             // A delete needs no further right, and its reply shows versioning even if the object does not exist.
@@ -74,15 +77,25 @@ record S3Versions(S3Client client, S3Address root) {
                 if (due.contains(version.key())) {
                     versions.add(identifier(version.key(), version.versionId()));
                 } else if (notYetDue.contains(version.key())) {
-                    left.put(version.key(), new OldVersion(locationOf(version.key()), "the bucket keeps an old version", false));
+                    left.put(
+                            version.key(),
+                            new OldVersion(locationOf(version.key()), "the bucket keeps an old version", false));
                 }
             }
         }
         for (S3Error error : S3Store.deleteAll(client, root, versions)) {
-            left.put(error.key(), new OldVersion(locationOf(error.key()), "its old version cannot be deleted: " + error.message(), true));
+            left.put(
+                    error.key(),
+                    new OldVersion(
+                            locationOf(error.key()), "its old version cannot be deleted: " + error.message(), true));
         }
         // Without its marker, a version that is left would be an object again.
-        S3Store.deleteAll(client, root, markers.stream().filter(marker -> !left.containsKey(marker.key())).toList());
+        S3Store.deleteAll(
+                client,
+                root,
+                markers.stream()
+                        .filter(marker -> !left.containsKey(marker.key()))
+                        .toList());
         return List.copyOf(left.values());
     }
 

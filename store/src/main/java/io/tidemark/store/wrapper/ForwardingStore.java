@@ -1,8 +1,8 @@
 package io.tidemark.store.wrapper;
 
-import java.util.function.Predicate;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.OldVersion;
 import io.tidemark.store.Place;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
@@ -10,6 +10,7 @@ import io.tidemark.store.health.StoreHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

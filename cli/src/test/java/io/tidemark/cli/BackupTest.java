@@ -1,0 +1,195 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Manifest;
+import io.tidemark.minio.MinioServer;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Stores;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the runbook's own commands for a backup and a restore. */
+class BackupTest {
+    /** Over the size from which the test has rclone upload in parts. */
+    private static final long LARGE = 800_000;
+
+    @TempDir
+    Path folder;
+
+    private final Map<String, String> environment = new HashMap<>();
+
+    @Test
+    void onAFolder() throws Exception {
+        Path store = folder.resolve("store");
+        backUpLoseAndRestore(store, store.toString());
+    }
+
+    @Test
+    void onMinio() throws Exception {
+        assumeTrue(MinioServer.isRequiredOrInstalled());
+        try (MinioServer minio = MinioServer.start(folder.resolve("minio"))) {
+            environment.putAll(minio.environment());
+            environment.putAll(Map.of(
+                    "RCLONE_CONFIG_S3_TYPE", "s3",
+                    "RCLONE_CONFIG_S3_PROVIDER", "Minio",
+                    "RCLONE_CONFIG_S3_ENV_AUTH", "true",
+                    "RCLONE_CONFIG_S3_ENDPOINT", minio.endpoint().toString(),
+                    "RCLONE_S3_UPLOAD_CUTOFF", "5M"));
+            URI store = minio.createBucket("tidemark");
+            try (ObjectStore lake = Stores.openPlain(minio.createBucket("lake"))) {
+                lake.put("big.parquet", PlainFile.of(1, LARGE));
+            }
+            try (Site site = new Site(folder, store, "--allow", "s3://lake/", "--set", "upkeep_millis=3600000")) {
+                site.shell.ok("import far s3://lake/big.parquet --key id");
+                site.shell.ok("delete far --key 1");
+                site.shell.ok("compact far");
+            }
+            run("rclone move s3:lake lake-copy && rclone move lake-copy s3:lake");
+
+            backUpLoseAndRestore(store, "s3:tidemark");
+
+            try (Site site = new Site(folder, store)) {
+                site.shell.fails(1, "scan far", "tidemark repair");
+                assertThat(site.shell.ok("repair far").out())
+                        .as("its old ETag is the proof")
+                        .contains("accepted 1 file");
+                assertThat(site.ids("scan far --limit 2")).containsExactly(2L, 3L);
+            }
+        }
+    }
+
+    @Test
+    void atAnotherAddressIcebergReadersStillSeeTheDeletes() throws Exception {
+        try (Site site = new Site(folder, folder.resolve("store"), "--set", "file_rows=8")) {
+            site.shell.ok("table create t id:long --key id");
+            site.shell.ok("write t - --format csv", "id\n1\n2\n3\n4\n5\n6\n");
+            site.shell.ok("delete t --key 1");
+            site.shell.ok("export t before");
+        }
+        Files.move(folder.resolve("store"), folder.resolve("moved"));
+
+        try (Site site = new Site(folder, folder.resolve("moved"))) {
+            assertThat(site.shell.ok("export t after").out()).contains("5 rows");
+        }
+    }
+
+    private void backUpLoseAndRestore(Object store, String rcloneName) throws Exception {
+        environment.putAll(
+                Map.of("STORE", rcloneName, "BACKUP", folder.resolve("backup").toString()));
+        List<String> steps = runbookSteps();
+        try (Site site = new Site(folder, store)) {
+            site.shell.ok("table create t id:long --key id");
+            site.shell.ok("index create t id --name sorted --layout sorted");
+            appendAsAnIcebergClient(site, 0, 1);
+            run(steps.get(0));
+            appendAsAnIcebergClient(site, 1, LARGE);
+            site.shell.ok("delete t --key 1");
+            site.write("t", -1);
+        }
+        run(steps.get(0));
+        try (Site site = new Site(folder, store)) {
+            site.write("t", -2);
+        }
+        run("rclone delete \"$STORE/incoming\"");
+
+        run(steps.get(1));
+
+        try (Site site = new Site(folder, store)) {
+            assertThat(site.ids("lookup t sorted --from=-5 --to 3")).containsExactly(-1L, 0L, 2L);
+            assertThat(site.shell.ok("export t copy --json").json().get("rows").asLong())
+                    .isEqualTo(LARGE + 1);
+            site.write("t", -3);
+            site.shell.ok("compact t");
+            site.shell.ok("repair t");
+            site.shell.ok("index verify t sorted");
+        }
+    }
+
+    private void appendAsAnIcebergClient(Site site, long first, long rows) {
+        String incoming = "incoming/" + site.info("t").id() + "/";
+        long id = (1L << 40) + rows;
+        try (ObjectStore store = Stores.open(site.client.storeConfig())) {
+            BiFunction<String, byte[], String> put = (key, content) -> {
+                store.put(incoming + key, content);
+                return IcebergPaths.of(store, incoming + key);
+            };
+            byte[] bytes = PlainFile.of(first, first + rows - 1);
+            Manifest.Entry file = new Manifest.Entry(
+                    DataFiles.builder(PartitionSpec.unpartitioned())
+                            .withPath(put.apply("data/" + id + ".parquet", bytes))
+                            .withFormat(FileFormat.PARQUET)
+                            .withFileSizeInBytes(bytes.length)
+                            .withRecordCount(rows)
+                            .build(),
+                    1);
+            Manifest manifest = new Manifest(PartitionSpec.unpartitioned(), id, true, List.of(file));
+            byte[] encoded = manifest.encode();
+            Manifest.Stored stored = manifest.storedAt(put.apply("metadata/" + id + ".avro", encoded), encoded.length);
+            String list = put.apply("metadata/list-" + id + ".avro", Manifest.encodeList(List.of(stored)));
+            Map<String, Object> snapshot = Map.of(
+                    "snapshot-id",
+                    id,
+                    "sequence-number",
+                    1,
+                    "timestamp-ms",
+                    1,
+                    "manifest-list",
+                    list,
+                    "summary",
+                    Map.of("operation", "append"));
+            site.client.post(
+                    "/iceberg/v1/namespaces/default/tables/t",
+                    Map.of(
+                            "requirements",
+                            List.of(),
+                            "updates",
+                            List.of(
+                                    Map.of("action", "add-snapshot", "snapshot", snapshot),
+                                    Map.of(
+                                            "action",
+                                            "set-snapshot-ref",
+                                            "ref-name",
+                                            "main",
+                                            "type",
+                                            "branch",
+                                            "snapshot-id",
+                                            id))));
+        }
+    }
+
+    private static List<String> runbookSteps() throws IOException {
+        String runbook = Files.readString(Path.of("../docs/runbook.md"));
+        return Pattern.compile("```sh\n(rclone .*?)```", Pattern.DOTALL)
+                .matcher(runbook)
+                .results()
+                .map(block -> block.group(1))
+                .toList();
+    }
+
+    private void run(String script) throws IOException, InterruptedException {
+        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script)
+                .directory(folder.toFile())
+                .redirectErrorStream(true);
+        shell.environment().putAll(environment);
+        shell.environment().put("RCLONE_CONFIG", folder.resolve("rclone.conf").toString());
+        Process process = shell.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as("%s%n%s", script, output).isZero();
+    }
+}

@@ -1,0 +1,253 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imported files that their owner touches, rewrites or loses. */
+class RepairTest {
+    /** Too large for an import to read whole, so it has no digest at first. */
+    private static final long LARGE = 40_000;
+
+    @TempDir
+    Path folder;
+
+    private Site site;
+
+    @AfterEach
+    void stop() {
+        site.close();
+    }
+
+    /** Imports the ids from 1 on, with both kinds of index. */
+    private Path imported(long rows) throws IOException {
+        Path file = site.put("t/owned.parquet", 1, rows);
+        site.shell.ok("import t lake/t --key id");
+        site.shell.ok("index create t id --name hashed --layout hash");
+        site.shell.ok("index create t id --name sorted --layout sorted");
+        return file;
+    }
+
+    private void deleteFirstRow() {
+        site.shell.ok("delete t --key 1");
+        site.shell.ok("compact t");
+    }
+
+    private static void touch(Path file) throws IOException {
+        Files.setLastModifiedTime(
+                file, FileTime.fromMillis(Files.getLastModifiedTime(file).toMillis() - 5000));
+    }
+
+    private void reverse(long rows) throws IOException {
+        touch(site.put("t/owned.parquet", rows, 1));
+    }
+
+    private HttpResponse<String> plan() throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            URI uri = URI.create(site.url() + "/iceberg/v1/namespaces/default/tables/t/plan");
+            return http.send(
+                    HttpRequest.newBuilder(uri)
+                            .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private String manifestList() {
+        JsonNode snapshots =
+                site.client.get("/iceberg/v1/namespaces/default/tables/t").at("/metadata/snapshots");
+        return snapshots.get(snapshots.size() - 1).get("manifest-list").asText();
+    }
+
+    private void startWithLargeFilesKept() throws IOException {
+        site = new Site(folder, folder.resolve("store"), "--set", "upkeep_millis=3600000", "--set", "file_rows=100");
+    }
+
+    @Test
+    void reorderedRowsAreAnErrorOnEveryPathAndNoRepairAcceptsThem() throws Exception {
+        startWithLargeFilesKept();
+        imported(100);
+        deleteFirstRow();
+        assertThat(plan().statusCode()).isEqualTo(200);
+        assertThat(manifestList()).doesNotContain("unsound");
+
+        reverse(100);
+
+        site.shell.fails(1, "scan t", "owned.parquet", "tidemark repair");
+        site.shell.fails(1, "export t copy", "owned.parquet");
+        site.shell.fails(1, "export t same --in-place", "owned.parquet");
+        assertThat(plan().body()).contains("error", "owned.parquet");
+        assertThat(manifestList()).contains("unsound");
+        site.shell.fails(1, "repair t --trust", "owned.parquet", "not those that were committed");
+
+        site.put("t/owned.parquet", 1, 100);
+        site.shell.ok("repair t");
+        assertThat(site.ids("scan t")).hasSize(99).doesNotContain(1L);
+        assertThat(manifestList()).doesNotContain("unsound");
+    }
+
+    @Test
+    void aTouchedFileIsAcceptedWithItsHistory() throws IOException {
+        startWithLargeFilesKept();
+        Path file = imported(100);
+        long before = site.info("t").instant();
+        deleteFirstRow();
+        touch(file);
+
+        assertThat(site.shell.ok("repair t").out()).contains("accepted 1 file");
+
+        assertThat(site.ids("scan t")).hasSize(99).doesNotContain(1L);
+        assertThat(site.ids("lookup t sorted 1 2 --at " + before)).containsExactly(1L, 2L);
+        site.shell.ok("export t copy");
+    }
+
+    @Test
+    void withNoProofAndNoDeadRowsAFileIsIndexedAfresh() throws IOException {
+        startWithLargeFilesKept();
+        imported(LARGE);
+        assertThat(site.ids("lookup t sorted 1 7")).containsExactly(1L, 7L);
+        long before = site.info("t").instant();
+        site.shell.ok("delete t --key 7");
+        reverse(LARGE);
+
+        assertThat(site.client.table("t").upkeep().repair().reindexed()).isOne();
+
+        assertThat(site.ids("lookup t sorted 1 7")).containsExactly(1L);
+        site.shell.fails(5, "scan t --at " + before, "expired");
+        site.shell.ok("compact t");
+        assertThat(site.ids("lookup t hashed 1 7")).containsExactly(1L);
+        assertThat(site.ids("scan t")).hasSize((int) LARGE - 1).doesNotContain(7L);
+        site.shell.ok("index verify t sorted");
+    }
+
+    @Test
+    void withNoProofDeadRowsNeedTheOwnersWord() throws IOException {
+        startWithLargeFilesKept();
+        Path file = imported(LARGE);
+        deleteFirstRow();
+        touch(file);
+
+        site.shell.fails(1, "repair t", "owned.parquet", "--trust");
+        site.shell.fails(1, "scan t", "owned.parquet");
+
+        site.shell.ok("repair t --trust");
+        assertThat(site.ids("scan t")).hasSize((int) LARGE - 1).doesNotContain(1L);
+    }
+
+    @Test
+    void aDigestTakenOnRequestTellsATouchFromAReordering() throws IOException {
+        startWithLargeFilesKept();
+        imported(LARGE);
+        deleteFirstRow();
+        site.shell.ok("repair t --digest");
+
+        reverse(LARGE);
+        site.shell.fails(1, "repair t --trust", "not those that were committed");
+
+        site.put("t/owned.parquet", 1, LARGE);
+        assertThat(site.client.table("t").upkeep().repair().accepted()).isOne();
+    }
+
+    @Test
+    void upkeepTakesDigestsByItself() throws IOException {
+        site = Site.busy(folder);
+        Path file = imported(LARGE);
+        for (long id = 1; id <= 2; id++) {
+            site.shell.ok("delete t --key " + id);
+            Site.eventually().until(() -> site.info("t").unsettledKeys() == 0);
+        }
+        touch(file);
+
+        assertThat(site.client.table("t").upkeep().repair().accepted()).isOne();
+    }
+
+    @Test
+    void upkeepGoesOnPastALostFileThatTheKeyIndexVouchesFor() throws IOException {
+        site = Site.busy(folder);
+        Files.delete(imported(1));
+        for (int i = 0; i < 6; i++) {
+            site.write("t", 2 + i % 2);
+        }
+
+        Site.eventually()
+                .until(() ->
+                        site.info("t").unsettledKeys() == 0 && site.info("t").files() == 2);
+
+        assertThat(site.ids("lookup t hashed 2 3")).containsExactly(2L, 3L);
+        site.shell.fails(1, "scan t", "owned.parquet");
+    }
+
+    @Test
+    void aFileThatComesBackIsSettledLateAndLosesNoDeath() throws IOException {
+        startWithLargeFilesKept();
+        Path file = imported(100);
+        Path away = Files.move(file, folder.resolve("away"));
+        site.shell.ok("delete t --key 1");
+        site.write("t", 200);
+        site.write("t", 200);
+
+        site.shell.fails(1, "compact t --purge", "owned.parquet", "--give-up");
+        assertThat(site.info("t").storedRows()).as("the rest was purged").isEqualTo(101);
+
+        Files.move(away, file);
+        assertThat(site.ids("scan t")).hasSize(100).doesNotContain(1L);
+        site.shell.ok("compact t");
+        assertThat(site.info("t").unsettledKeys()).isZero();
+        assertThat(site.ids("scan t")).hasSize(100).doesNotContain(1L);
+    }
+
+    @Test
+    void onlyAnUnreadableFileCanBeGivenUp() throws IOException {
+        startWithLargeFilesKept();
+        Path file = imported(100);
+        site.write("t", 1);
+        site.shell.fails(4, "repair t --give-up " + file, "it can be read");
+        site.shell.fails(3, "repair t --give-up /no/such.parquet", "has no file");
+        Files.delete(file);
+        site.shell.fails(1, "repair t", "owned.parquet", "missing");
+
+        site.shell.ok("repair t --give-up " + file);
+
+        assertThat(site.ids("scan t")).containsExactly(1L);
+        site.shell.ok("index create t id --name later --layout sorted");
+        site.shell.ok("compact t");
+        assertThat(site.ids("lookup t later 1 2")).containsExactly(1L);
+        assertThat(site.info("t").unsettledKeys()).isZero();
+    }
+
+    @Test
+    void aCorruptFileOfOurOwnCanBeGivenUp() throws IOException {
+        site = Site.idle(folder);
+        site.shell.ok("table create t id:long");
+        site.write("t", 1);
+        Path file;
+        try (Stream<Path> all = Files.walk(folder.resolve("store"))) {
+            file = all.filter(path -> path.toString().endsWith(".parquet"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+        site.write("t", 2);
+        site.write("t", 3);
+
+        site.shell.fails(1, "compact t", file.getFileName().toString());
+        assertThat(site.info("t").files()).isEqualTo(2);
+        site.shell.ok("repair t --give-up " + folder.resolve("store").relativize(file));
+
+        assertThat(site.ids("scan t")).containsExactly(2L, 3L);
+    }
+}
