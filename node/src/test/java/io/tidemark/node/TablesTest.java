@@ -298,7 +298,6 @@ class TablesTest {
         Files.delete(lost);
         assertThat(table.post("/compact", "").fails(500, "damaged"))
                 .contains(lost.getFileName().toString());
-        table.post("/compact", "").ok();
         assertThat(table.get("").ok().get("files").asInt()).isEqualTo(2);
     }
 

@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import io.tidemark.core.DeniedException;
-import java.util.function.Predicate;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;

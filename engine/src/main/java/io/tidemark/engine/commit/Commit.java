@@ -48,6 +48,10 @@ public record Commit(
         this(requestId, parts, files, upsert, null, false);
     }
 
+    public Commit(String requestId, List<String> parts, List<String> files, boolean upsert, CatalogFiles catalog) {
+        this(requestId, parts, files, upsert, catalog, false);
+    }
+
     public static Commit of(String requestId, CatalogFiles catalog, boolean upsert) {
         return new Commit(requestId, List.of(), List.of(), upsert, catalog, false);
     }

@@ -6,8 +6,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AddColumn;
-import io.tidemark.engine.command.Clean;
-import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
