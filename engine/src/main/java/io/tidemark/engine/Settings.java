@@ -22,6 +22,8 @@ import java.util.Map;
  * @param tailHeapKeys the most unsettled keys of a table that a server holds in its heap; the rest go to its disk
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
+ * @param openTables a server that has this many tables open closes the idle ones
+ * @param idleMillis the least time with no request after which a table is idle
  */
 public record Settings(
         long upkeepMillis,
@@ -35,9 +37,24 @@ public record Settings(
         long settleRowsPerKey,
         long tailHeapKeys,
         long fileRows,
-        long fileBytes) {
+        long fileBytes,
+        long openTables,
+        long idleMillis) {
     public static final Settings DEFAULT = new Settings(
-            60_000, 120_000, 500, 4 << 20, Run.MAX_ROWS, 1 << 18, 256, 20_000_000, 400, 32_000_000, 1 << 19, 512 << 20);
+            60_000,
+            120_000,
+            500,
+            4 << 20,
+            Run.MAX_ROWS,
+            1 << 18,
+            256,
+            20_000_000,
+            400,
+            32_000_000,
+            1 << 19,
+            512 << 20,
+            8,
+            5000);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -4,6 +4,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.node.api.BoundedReads;
@@ -145,7 +146,7 @@ public final class Node implements AutoCloseable {
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
-            Server server = new Server(context, url, imports, spool);
+            Server server = new Server(context, url, imports, spool, Membership.UNKNOWN);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);

@@ -16,6 +16,11 @@ final class Mutations {
                     "Decide against the last durable state",
                     new Edit("Sequencer", "StateMachine.decide(state,", "StateMachine.decide(head.state(),")),
             new Mutation(
+                    "resting-visit",
+                    "A table that rests or was dropped is opened again when its entry in the agenda falls due",
+                    "Open only the tables that are awake",
+                    new Edit("HostedTables", "entry.dueMillis() <= now", "entry.dueMillis() == 0")),
+            new Mutation(
                     "old-part",
                     "A retry too old to judge gets `expired`, never a second commit",
                     "Don't check a part's age",

@@ -50,6 +50,8 @@ public final class RandomRun {
         values.put("settle_rows_per_key", dice.among("1", "1", "1000"));
         values.put("tail_heap_keys", dice.among("1", "12", "100000"));
         values.put("file_rows", dice.among("24", "80", "1000"));
+        values.put("open_tables", dice.among("1", "8", "8"));
+        values.put("idle_millis", "100");
         return Settings.DEFAULT.with(values);
     }
 

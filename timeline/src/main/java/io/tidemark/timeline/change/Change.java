@@ -15,6 +15,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = ColumnAdded.class, name = "column-added"),
     @JsonSubTypes.Type(value = TableAltered.class, name = "table-altered"),
     @JsonSubTypes.Type(value = LevelRaised.class, name = "level-raised"),
+    @JsonSubTypes.Type(value = Rested.class, name = "rested"),
     @JsonSubTypes.Type(value = Fenced.class, name = "fenced"),
     @JsonSubTypes.Type(value = Committed.class, name = "committed"),
     @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),

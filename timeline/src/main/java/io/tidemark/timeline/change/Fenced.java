@@ -1,7 +1,6 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import org.pcollections.TreePMap;
 
@@ -14,7 +13,7 @@ public record Fenced(String url) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.leader = new Leader(url, draft.instant);
+        draft.leader = draft.leader.succeededBy(url, draft.instant, draft.timeMillis);
         draft.pins = TreePMap.empty();
         if (!url.isEmpty()) {
             draft.note(Event.Kind.FENCE, url);

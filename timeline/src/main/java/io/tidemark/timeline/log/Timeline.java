@@ -62,6 +62,11 @@ public final class Timeline {
         return log;
     }
 
+    /** Whether {@link #known} answers with no request to the store. */
+    public boolean loaded() {
+        return head.slot() > 0;
+    }
+
     /** The newest head seen so far: true, but perhaps not the latest. */
     public Head known() {
         Head seen = head;

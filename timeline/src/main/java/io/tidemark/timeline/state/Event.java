@@ -27,6 +27,7 @@ public record Event(
         REPAIR,
         ADD_COLUMN,
         UPGRADE,
+        REST,
         PLAN,
         READY,
         FAIL,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(Message.Forward.class),
     @JsonSubTypes.Type(Message.Ping.class),
+    @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class)
@@ -29,6 +30,9 @@ public sealed interface Message {
 
     /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
     record Ping(String tableId) implements Message {}
+
+    /** Asks the home of a sleeping table to become its sequencer. */
+    record Wake(String tableId) implements Message {}
 
     /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
     record AskHashes(List<KeysRef> keySets) implements Message {}

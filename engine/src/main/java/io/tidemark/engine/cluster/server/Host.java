@@ -7,6 +7,8 @@ import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.log.Agenda;
+import io.tidemark.timeline.log.TableLog;
 
 /** What all the tables on one server share. */
 record Host(
@@ -18,4 +20,14 @@ record Host(
         KeptEntries entries,
         TaskBoard board,
         Lifetime lifetime,
-        Candidacy candidacy) {}
+        Candidacy candidacy,
+        Placement placement,
+        Naming naming) {
+    Agenda agenda() {
+        return new Agenda(node.store());
+    }
+
+    TableLog logOf(String tableId) {
+        return new TableLog(node.store(), tableId, placement.membership().readableLevel());
+    }
+}

@@ -6,7 +6,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
-import io.tidemark.engine.cleanup.Remains;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DiscardRun;
@@ -20,7 +19,6 @@ import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.log.Smile;
-import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
@@ -42,18 +40,27 @@ final class HostedTable implements TableSource {
     private final String id;
     private final Timeline timeline;
     private final Succession succession;
-    private final Remains remains;
-    private volatile TableReader reader;
+    private final HostedTables tables;
+    private final Usage usage;
+    private final Summons summons;
+    private final TableWatch watch;
+    private final Closing closing;
+    private final AtomicBoolean watching = new AtomicBoolean();
+    private volatile boolean released;
+    private final TableReader reader;
     private final AtomicBoolean started = new AtomicBoolean();
 
-    HostedTable(Host host, String id) {
+    HostedTable(Host host, HostedTables tables, String id) {
+        this.tables = tables;
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.id = id;
-        this.timeline =
-                new Timeline(new TableLog(host.node().store(), id), scheduler, changes -> reader().expect(changes));
+        this.timeline = new Timeline(host.logOf(id), scheduler, changes -> reader().expect(changes));
         this.succession = new Succession(host, timeline);
-        this.remains = new Remains(host.node().store(), timeline);
+        this.usage = new Usage(scheduler);
+        this.summons = new Summons(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
+        this.watch = new TableWatch(host, tables, timeline, succession, summons);
+        this.closing = new Closing(host, this);
         this.reader = new TableReader(host.node(), this, host.scratch());
     }
 
@@ -61,20 +68,54 @@ final class HostedTable implements TableSource {
         if (started.compareAndSet(false, true)) {
             host.lifetime()
                     .repeatWhile(
-                            remains::untouched, "Warming table " + id, WARMING_INTERVAL, () -> reader().keepWarm());
+                            () -> !released && !dropped(),
+                            "Warming table " + id,
+                            WARMING_INTERVAL,
+                            () -> reader().keepWarm());
             host.lifetime()
-                    .repeatWhile(remains::mayGrow, "Following table " + id, Succession.PING_INTERVAL, this::follow);
+                    .repeatWhile(() -> !released, "Following table " + id, Succession.PING_INTERVAL, this::follow);
         }
         return this;
     }
 
     private void follow() {
-        if (timeline.known().state().header().dropped()) {
-            purge();
-            host.lifetime().pause(remains.nextPause());
-        } else {
-            succession.watch();
+        if (!released && watching.compareAndSet(false, true)) {
+            try {
+                watch.step();
+            } finally {
+                watching.set(false);
+                if (released) {
+                    succession.resign();
+                }
+            }
         }
+    }
+
+    /** Ends the background work of a closed table. Reads that have begun go on. */
+    void release() {
+        released = true;
+        succession.resign();
+        tables.forget(id, this);
+    }
+
+    boolean dropped() {
+        return timeline.loaded() && known().header().dropped();
+    }
+
+    Usage usage() {
+        return usage;
+    }
+
+    Summons summons() {
+        return summons;
+    }
+
+    TableWatch watch() {
+        return watch;
+    }
+
+    Closing closing() {
+        return closing;
     }
 
     Timeline timeline() {
@@ -143,8 +184,24 @@ final class HostedTable implements TableSource {
         return execute(command, null, Caller.PRESENT);
     }
 
-    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
     long execute(Command command, @Nullable TableState atArrival, Caller caller) {
+        if (!usage.beginCommand()) {
+            return tables.hosted(id).execute(command, atArrival, caller);
+        }
+        try {
+            timeline.log().checkWritable(known(), command);
+            long instant = repeat(command, atArrival, caller);
+            if (command instanceof DropTable) {
+                unlist();
+            }
+            return instant;
+        } finally {
+            usage.endCommand();
+        }
+    }
+
+    /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
+    private long repeat(Command command, @Nullable TableState atArrival, Caller caller) {
         Copies copies = new Copies(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
@@ -169,26 +226,28 @@ final class HostedTable implements TableSource {
             if (!timeline.fresh().state().header().dropped()) {
                 throw e;
             }
+            unlist();
         }
+    }
+
+    private void unlist() {
+        host.lifetime().attempt("Unlisting a dropped table", () -> host.naming().unlist(known()));
     }
 
     long executeHere(Command command, @Nullable String author) {
         Leadership leadership = succession.leadership().orElseThrow(Succession::notLeading);
+        if (!usage.beginCommand()) {
+            throw Succession.notLeading();
+        }
         try {
             return Author.actingAs(author, () -> command.run(leadership));
         } catch (DamagedObjectException damage) {
             // A fence ends this term's pins, so the object may just have been cleaned up by a successor.
             leadership.term().confirmedState();
             throw damage;
+        } finally {
+            usage.endCommand();
         }
-    }
-
-    /** Lets go of a dropped table, and deletes its objects. */
-    void purge() {
-        succession.resign();
-        // The old reader holds the tail.
-        reader = new TableReader(host.node(), this, host.scratch());
-        remains.delete();
     }
 
     private long attempt(Command command, BooleanSupplier inTime) {
@@ -197,6 +256,12 @@ final class HostedTable implements TableSource {
             throw Server.noSuchTable(known.name());
         }
         Leader leader = known.leader();
+        if (leader.asleep()) {
+            summons.callHome();
+            // Another server may have woken it, or be about to.
+            timeline.fresh();
+            throw Succession.notLeading();
+        }
         boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
         String author = Author.current();
         CompletableFuture<Long> outcome = scheduler.fork(() -> here

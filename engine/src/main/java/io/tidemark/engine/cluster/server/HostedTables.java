@@ -1,50 +1,137 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.Agenda;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
-/** The tables that a server follows. Each is opened when it is first asked for, by its id or through the catalog. */
+/** The tables that a server has open. A request or the agenda opens one, and idle ones are closed while there are many. */
 final class HostedTables {
-    private final Host host;
-    private final Catalog catalog;
-    private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
-    private final Map<String, HostedTable> byName = new ConcurrentSkipListMap<>();
+    /** For each review, so that a thousand tables which fall due together are not all open at once. */
+    private static final int VISITS_AT_ONCE = 4;
 
-    HostedTables(Host host, Catalog catalog) {
+    private record Idle(HostedTable table, Duration time) {}
+
+    private final Host host;
+    private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
+    private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
+    private final Deque<Agenda.Entry> due = new ArrayDeque<>();
+
+    HostedTables(Host host) {
         this.host = host;
-        this.catalog = catalog;
     }
 
     /** The last table to have this name, which may have been dropped. */
     Optional<HostedTable> find(String name) {
-        HostedTable known = byName.get(name);
-        if (known != null && !known.timeline().known().state().header().dropped()) {
-            return Optional.of(known);
-        }
-        Optional<HostedTable> found = catalog.latest(name).map(entry -> hosted(entry.tableId()));
-        found.ifPresent(table -> {
-            table.timeline().known();
-            byName.put(name, table);
-        });
-        return found;
+        return Optional.ofNullable(idsByName.get(name))
+                .map(this::hosted)
+                .filter(table -> !table.watch().recent().header().dropped())
+                .or(() -> host.naming().catalog().latest(name).map(entry -> {
+                    HostedTable table = hosted(entry.tableId());
+                    table.watch().recent();
+                    named(name, entry.tableId());
+                    return table;
+                }));
     }
 
+    /** For a request, which counts as use. */
     HostedTable hosted(String id) {
-        return byId.computeIfAbsent(id, unused -> new HostedTable(host, id)).started();
+        while (true) {
+            HostedTable table = open(id);
+            if (table.usage().touch()) {
+                return table;
+            }
+            byId.remove(id, table);
+        }
     }
 
     HostedTable alreadyHosted(String id) {
         return Optional.ofNullable(byId.get(id)).orElseThrow(Succession::notLeading);
     }
 
-    Collection<HostedTable> named() {
-        return byName.values();
+    void named(String name, String id) {
+        idsByName.put(name, id);
+    }
+
+    /** Those that have a name, and whose state is in memory. */
+    List<HostedTable> loaded() {
+        return idsByName.values().stream()
+                .map(byId::get)
+                .filter(table -> table != null && table.timeline().loaded())
+                .toList();
     }
 
     Collection<HostedTable> all() {
         return byId.values();
+    }
+
+    /** Opens the first tables that are due here, and returns them. Later reviews open the rest. */
+    List<HostedTable> readAgenda() {
+        host.naming().enterOlderTables();
+        long now = host.node().scheduler().nowMillis();
+        List<Agenda.Entry> mine = host.agenda().current().stream()
+                .filter(entry -> entry.dueMillis() <= now)
+                .filter(entry -> entry.dueMillis() == 0
+                        ? host.placement().keeps(entry.tableId())
+                        : host.placement().isHome(entry.tableId()))
+                .toList();
+        synchronized (due) {
+            due.clear();
+            due.addAll(mine);
+        }
+        return visit(Math.max(VISITS_AT_ONCE, host.node().settings().openTables() - byId.size()));
+    }
+
+    void review() {
+        visit(VISITS_AT_ONCE);
+        long surplus = byId.size() - host.node().settings().openTables() + 1;
+        List<Idle> longestFirst = byId.values().stream()
+                .map(table -> new Idle(table, table.usage().idleFor()))
+                .sorted(Comparator.comparing(Idle::time).reversed())
+                .toList();
+        for (Idle idle : longestFirst) {
+            if ((surplus > 0 || idle.table().dropped())
+                    && idle.table().closing().beginIfIdle()) {
+                surplus--;
+            }
+        }
+    }
+
+    /** Lets go of a table that has been closed. */
+    void forget(String id, HostedTable table) {
+        if (byId.remove(id, table)) {
+            idsByName.values().remove(id);
+        }
+    }
+
+    private List<HostedTable> visit(long mostOpenings) {
+        Deque<HostedTable> opened = new ArrayDeque<>();
+        while (opened.size() < mostOpenings && nextDue() instanceof Agenda.Entry entry) {
+            boolean wasOpen = byId.containsKey(entry.tableId());
+            HostedTable table = open(entry.tableId());
+            table.watch().visit(entry);
+            if (!wasOpen) {
+                opened.add(table);
+            }
+        }
+        return List.copyOf(opened);
+    }
+
+    private Agenda.@Nullable Entry nextDue() {
+        synchronized (due) {
+            return due.poll();
+        }
+    }
+
+    HostedTable open(String id) {
+        return byId.computeIfAbsent(id, unused -> new HostedTable(host, this, id))
+                .started();
     }
 }

@@ -15,9 +15,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.Smile;
-import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -32,28 +30,24 @@ import java.util.stream.Stream;
 public final class Server implements AutoCloseable {
     private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+    private static final Duration TABLE_REVIEW_INTERVAL = Duration.ofSeconds(1);
     /** With the store out of reach, the other servers find out by the silence. */
     private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(1);
-
-    /** Commits may be waiting for this server, and need no warm cache. */
-    private static final Duration HURRIED_WARM_UP = Duration.ofSeconds(3);
-    /** While other servers sequence, they answer lookups better than this one would. */
-    private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(15);
 
     private static final Duration LOCK_TIME_WAIT = Duration.ofMillis(500);
 
     private final Host host;
-    private final Catalog catalog;
     private final ServerDirectory directory;
     private final HostedTables tables;
+    private final TableMaker maker;
 
     /** A server with no disk of its own. */
     public Server(NodeContext node, String url, ImportPolicy imports) {
-        this(node, url, imports, Scratch.IN_HEAP);
+        this(node, url, imports, Scratch.IN_HEAP, Membership.UNKNOWN);
     }
 
     /** {@code url} is where other nodes reach {@link #handle}. */
-    public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch) {
+    public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch, Membership membership) {
         this.host = new Host(
                 node,
                 url,
@@ -63,9 +57,11 @@ public final class Server implements AutoCloseable {
                 new KeptEntries(),
                 new TaskBoard(node.scheduler(), node.store().isNear()),
                 new Lifetime(node.scheduler()),
-                new Candidacy());
-        this.catalog = new Catalog(node.store());
-        this.tables = new HostedTables(host, catalog);
+                new Candidacy(),
+                new Placement(url, membership),
+                new Naming(node));
+        this.tables = new HostedTables(host);
+        this.maker = new TableMaker(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
 
@@ -80,31 +76,21 @@ public final class Server implements AutoCloseable {
             }
         });
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
-        host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, this::openTables);
+        host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
+        host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
     }
 
-    /** Returns when each table's state is loaded, or has failed to load. A large one takes many seconds. */
+    /** Returns when the first tables that are awake have loaded, or have failed to. A large one takes many seconds. */
     public void openTables() {
-        catalog.names().forEach(name -> host.lifetime().attempt("Opening table " + name, () -> tables.find(name)));
+        host.lifetime()
+                .attempt(
+                        "Finding tables",
+                        () -> tables.readAgenda()
+                                .forEach(table -> host.lifetime().attempt("Opening a table", table.watch()::load)));
     }
 
-    /** Readies the open tables for quick lookups. It goes on in the background if it outlasts its time. */
     public void warmUp() {
-        Scheduler scheduler = host.node().scheduler();
-        long startNanos = scheduler.nanoTime();
-        CompletableFuture<?> warming = scheduler.start(() -> tables.named()
-                .forEach(table -> host.lifetime()
-                        .attempt("Warming a table", () -> table.reader().warmUp(this::othersLead))));
-        Duration wait = HURRIED_WARM_UP;
-        while (!scheduler.awaitDone(warming, wait)
-                && othersLead()
-                && scheduler.since(startNanos).compareTo(LONGEST_WARM_UP) < 0) {
-            wait = Succession.PING_INTERVAL;
-        }
-    }
-
-    private boolean othersLead() {
-        return tables.named().stream().allMatch(table -> table.succession().ledElsewhere());
+        new TableWarmUp(host, tables).run();
     }
 
     public TableState createTable(TableDefinition definition) {
@@ -121,41 +107,17 @@ public final class Server implements AutoCloseable {
 
     /** The table gets its name only after the commands have run, so nobody sees it half made. */
     public TableState createTable(Vacancy vacancy, TableHeader header, List<Command> first) {
-        String name = header.name();
-        TableLog log = new TableLog(host.node().store(), header.id());
-        // An Iceberg client brings the id that it was given, and may bring it twice.
-        if (log.started()) {
-            throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
-        }
-        log.create(header, host.node().scheduler().nowMillis());
-        HostedTable table = tables.hosted(header.id());
-        try {
-            first.forEach(table::execute);
-        } catch (TidemarkException e) {
-            // After an unknown outcome a second copy of the request may still name the table.
-            if (e.code() != ErrorCode.UNAVAILABLE) {
-                host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.drop(false));
-            }
-            throw e;
-        }
-        if (!catalog.claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
-            table.drop(false);
-            throw exists(name);
-        }
-        return table.fresh();
+        return maker.create(vacancy, header, first);
     }
 
     /** Throws {@code exists} if a table has the name. */
     public Vacancy vacancy(String name, Caller caller) {
-        Vacancy vacancy = new Vacancy(nextGeneration(name));
-        caller.checkWaiting();
-        return vacancy;
+        return maker.vacancy(name, caller);
     }
 
+    /** One listing of the store, which opens no table. */
     public List<String> tableNames() {
-        return catalog.names().stream()
-                .filter(name -> findTable(name).isPresent())
-                .toList();
+        return host.naming().all();
     }
 
     /** Sees every commit that was acknowledged before this call. */
@@ -183,9 +145,9 @@ public final class Server implements AutoCloseable {
         return open(table).succession().leadership().isPresent();
     }
 
-    /** The tables as this server last saw them, with no request to the store. */
+    /** The open tables as this server last saw them, with no request to the store. */
     public List<TableState> knownTables() {
-        return tables.named().stream()
+        return tables.loaded().stream()
                 .map(table -> table.timeline().known().state())
                 .filter(state -> !state.header().dropped())
                 .toList();
@@ -266,6 +228,10 @@ public final class Server implements AutoCloseable {
                         .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).succession().vouch();
+            case Message.Wake wake -> {
+                tables.open(wake.tableId()).summons().callHere();
+                yield true;
+            }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
@@ -296,10 +262,6 @@ public final class Server implements AutoCloseable {
         return ErrorCode.NOT_FOUND.error("There is no table '" + name + "'");
     }
 
-    private static TidemarkException exists(String name) {
-        return ErrorCode.EXISTS.error("Table '" + name + "' already exists");
-    }
-
     public Optional<TableState> findTable(String name) {
         // The second look follows the catalog, if the first showed that the name's table was dropped.
         return Stream.generate(() -> tables.find(name))
@@ -308,20 +270,6 @@ public final class Server implements AutoCloseable {
                 .map(table -> table.orElseThrow().timeline().fresh().state())
                 .filter(state -> !state.header().dropped())
                 .findFirst();
-    }
-
-    private int nextGeneration(String name) {
-        Optional<Catalog.Entry> previous = catalog.latest(name);
-        if (previous.isEmpty()) {
-            return 0;
-        }
-        HostedTable old = tables.hosted(previous.get().tableId());
-        if (!old.timeline().fresh().state().header().dropped()) {
-            throw exists(name);
-        }
-        // The catalog will no longer lead anybody to it.
-        old.purge();
-        return previous.get().generation() + 1;
     }
 
     private HostedTable open(String name) {

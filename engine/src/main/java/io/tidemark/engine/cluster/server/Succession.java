@@ -133,7 +133,8 @@ final class Succession {
                 end.slot() > slotAtLastMiss && scheduler.since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
         slotAtLastMiss = end.slot();
         boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
-        boolean handedOver = end.state().leader().url().isEmpty();
+        boolean handedOver =
+                end.state().leader().url().isEmpty() && !end.state().leader().resting();
         boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
         if (due && host.candidacy().stands() && !end.state().header().dropped()) {
             takeOver(end);

@@ -1,0 +1,25 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.FeatureLevel;
+import java.util.List;
+
+/** What a server has heard of the other nodes. It may be out of date, which costs only time. */
+public interface Membership {
+    /** A server that knows of no others takes any table that needs one, and raises no feature level. */
+    Membership UNKNOWN = new Membership() {};
+
+    /** The URLs of the servers that answer. */
+    default List<String> liveServers() {
+        return List.of();
+    }
+
+    /** The highest feature level that this node can read. */
+    default int readableLevel() {
+        return FeatureLevel.NEWEST;
+    }
+
+    /** The highest feature level that every node can read. */
+    default int agreedLevel() {
+        return FeatureLevel.FIRST;
+    }
+}

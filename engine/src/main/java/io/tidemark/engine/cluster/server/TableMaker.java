@@ -1,0 +1,77 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cleanup.Remains;
+import io.tidemark.engine.command.Command;
+import io.tidemark.timeline.log.Agenda;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Optional;
+
+/** Makes tables. One gets its name only after its first commands have run, so nobody sees it half made. */
+record TableMaker(Host host, HostedTables tables) {
+    Vacancy vacancy(String name, Caller caller) {
+        Vacancy vacancy = new Vacancy(nextGeneration(name));
+        caller.checkWaiting();
+        return vacancy;
+    }
+
+    TableState create(Vacancy vacancy, TableHeader header, List<Command> first) {
+        String name = header.name();
+        TableLog log = host.logOf(header.id());
+        // An Iceberg client brings the id that it was given, and may bring it twice.
+        if (log.started()) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
+        }
+        long now = host.node().scheduler().nowMillis();
+        TableState empty = log.create(
+                        header.atLevel(host.placement().membership().agreedLevel()), now)
+                .state();
+        host.agenda().add(new Agenda.Entry(now + Resting.pauseFor(empty).toMillis(), 0, header.id()));
+        HostedTable table = tables.hosted(header.id());
+        // A server with nothing to sequence spares the first commit a takeover. Other tables wake at their homes.
+        if (tables.all().stream()
+                .allMatch(other -> other.succession().leadership().isEmpty())) {
+            table.summons().callHere();
+        }
+        try {
+            first.forEach(table::execute);
+        } catch (TidemarkException e) {
+            // After an unknown outcome a second copy of the request may still name the table.
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                host.lifetime().attempt("Dropping the unnamed table " + header.id(), () -> table.drop(false));
+            }
+            throw e;
+        }
+        if (!host.naming().claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
+            table.drop(false);
+            throw exists(name);
+        }
+        return table.fresh();
+    }
+
+    private int nextGeneration(String name) {
+        Optional<Catalog.Entry> previous = host.naming().catalog().latest(name);
+        if (previous.isEmpty()) {
+            return 0;
+        }
+        Timeline timeline = tables.hosted(previous.get().tableId()).timeline();
+        TableState old = timeline.fresh().state();
+        if (!old.header().dropped()) {
+            // This may be the repeat of a request whose server died just after it claimed the name.
+            host.naming().list(old);
+            throw exists(name);
+        }
+        new Remains(host.node().store(), timeline).delete();
+        return previous.get().generation() + 1;
+    }
+
+    private static TidemarkException exists(String name) {
+        return ErrorCode.EXISTS.error("Table '" + name + "' already exists");
+    }
+}

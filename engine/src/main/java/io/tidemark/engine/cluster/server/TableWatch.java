@@ -1,0 +1,142 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cleanup.Remains;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.log.Agenda;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a server does for an open table between requests: it sees to a sequencer when one is needed, and deletes a dropped table. */
+final class TableWatch {
+    private static final Duration FIRST_PURGE_PAUSE = Duration.ofSeconds(10);
+    /** For two days, writers and workers that have not heard of a drop may still add objects. */
+    private static final int PURGES = 15;
+
+    private final Host host;
+    private final Scheduler scheduler;
+    private final Timeline timeline;
+    private final Succession succession;
+    private final Summons summons;
+    private final HostedTables tables;
+    private volatile @Nullable Duration loadTime;
+    private volatile long confirmedNanos;
+    private volatile long agendaRank;
+    private boolean seenAlive;
+    private long announcedEpoch = -1;
+    private volatile boolean visited;
+    private volatile boolean nameChecked;
+
+    TableWatch(Host host, HostedTables tables, Timeline timeline, Succession succession, Summons summons) {
+        this.host = host;
+        this.scheduler = host.node().scheduler();
+        this.tables = tables;
+        this.timeline = timeline;
+        this.succession = succession;
+        this.summons = summons;
+        this.confirmedNanos = scheduler.nanoTime();
+    }
+
+    /** Null until the table has been loaded. */
+    @Nullable
+    Duration loadTime() {
+        return loadTime;
+    }
+
+    void visit(Agenda.Entry due) {
+        agendaRank = Math.max(agendaRank, due.rank());
+        visited = true;
+        TableState state = timeline.loaded() ? timeline.known().state() : null;
+        if (state == null || state.leader().asleep() || state.header().dropped()) {
+            summons.callHome();
+        }
+    }
+
+    /** The agenda knows a table only by its id. */
+    TableState load() {
+        long startNanos = scheduler.nanoTime();
+        TableState state = timeline.known().state();
+        if (loadTime == null) {
+            loadTime = scheduler.since(startNanos);
+        }
+        if (visited && !nameChecked && !state.header().dropped()) {
+            if (host.naming().list(state)) {
+                tables.named(state.name(), state.id());
+            }
+            nameChecked = true;
+        }
+        return state;
+    }
+
+    /** Nobody pings for a sleeping table, so a request first looks whether another server has woken it. */
+    TableState recent() {
+        TableState known = timeline.known().state();
+        long now = scheduler.nanoTime();
+        if (!known.leader().asleep() || now - confirmedNanos < Succession.PING_INTERVAL.toNanos()) {
+            return known;
+        }
+        TableState fresh = timeline.fresh().state();
+        confirmedNanos = now;
+        return fresh;
+    }
+
+    /** Called again and again, by one thread at a time. */
+    void step() {
+        TableState state = load();
+        if (state.header().dropped()) {
+            if (seenAlive || summons.pending()) {
+                purge(state);
+            }
+            return;
+        }
+        seenAlive = true;
+        if (state.leader().asleep()) {
+            wakeIfCalled(state);
+        } else {
+            summons.answered();
+            succession.watch();
+            succession.leadership().ifPresent(this::lead);
+        }
+    }
+
+    private void wakeIfCalled(TableState state) {
+        Leader leader = state.leader();
+        if (summons.ownTurn()) {
+            // Before the fence, so that whatever happens next, other servers will look after the table.
+            if (announcedEpoch != leader.epoch()) {
+                host.agenda().add(Agenda.Entry.awake(leader.epoch(), state.id()));
+                announcedEpoch = leader.epoch();
+            }
+            succession.watch();
+        } else if (summons.pending()) {
+            timeline.fresh();
+        }
+    }
+
+    private void lead(Leadership leadership) {
+        TableState state = leadership.term().state();
+        int agreed = host.placement().membership().agreedLevel();
+        if (agreed > state.header().level()) {
+            leadership.term().record(new LevelRaised(agreed));
+        }
+    }
+
+    private void purge(TableState state) {
+        succession.resign();
+        host.naming().unlist(state);
+        new Remains(host.node().store(), timeline).delete();
+        long done = Math.max(0, agendaRank - state.instant()) + 1;
+        if (done < PURGES) {
+            long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << (done - 1));
+            host.agenda().add(new Agenda.Entry(due, state.instant() + done, state.id()));
+        } else {
+            host.agenda().forget(state.id());
+        }
+        seenAlive = false;
+        summons.answered();
+    }
+}

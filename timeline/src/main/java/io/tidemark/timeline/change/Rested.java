@@ -1,0 +1,24 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
+
+/** The sequencer leaves an idle table, which needs no other until a command or its upkeep comes. */
+public record Rested() implements Change {
+    @Override
+    public Verdict decide(TableState state) {
+        if (!state.pins().isEmpty() || state.indexes().values().stream().anyMatch(Index::building)) {
+            throw ErrorCode.REFUSED.error("Table '" + state.name() + "' has work in progress");
+        }
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.leader = new Leader("", draft.instant, true, draft.leader.lastTakeover());
+        draft.note(Event.Kind.REST, "");
+    }
+}

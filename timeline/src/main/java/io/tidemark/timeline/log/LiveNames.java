@@ -1,0 +1,55 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.store.ObjectStore;
+import java.util.List;
+
+/**
+ * The names of the tables that exist, as {@code catalog/@tables/NAME@TABLE}, so that a listing opens no table and meets no
+ * dropped one. Only listings rest on it: the {@link Catalog} and a table's log decide what a name means.
+ */
+public final class LiveNames {
+    private static final String FOLDER = "catalog/@tables/";
+    private static final String COMPLETE = "catalog/@complete/tables";
+    private static final byte[] EMPTY = new Envelope("TMLN", 1).seal(new byte[0]);
+
+    private final ObjectStore store;
+
+    public LiveNames(ObjectStore store) {
+        this.store = store;
+    }
+
+    public List<String> list() {
+        return store.list(FOLDER, Integer.MAX_VALUE).stream()
+                .map(entry -> entry.location()
+                        .substring(FOLDER.length(), entry.location().indexOf('@', FOLDER.length())))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public boolean has(String name, String tableId) {
+        return store.stat(location(name, tableId)).isPresent();
+    }
+
+    public void add(String name, String tableId) {
+        store.putIfAbsent(location(name, tableId), EMPTY);
+    }
+
+    public void remove(String name, String tableId) {
+        store.delete(List.of(location(name, tableId)));
+    }
+
+    /** False for a store of release 0.1.0, until its tables have been entered here and in the {@link Agenda}. */
+    public boolean complete() {
+        return store.stat(COMPLETE).isPresent();
+    }
+
+    public void markComplete() {
+        store.putIfAbsent(COMPLETE, EMPTY);
+    }
+
+    private static String location(String name, String tableId) {
+        return FOLDER + name + "@" + tableId;
+    }
+}
