@@ -27,6 +27,8 @@ def main() -> int:
         parser.error(f"Cannot record into {options.dir}: it holds a record. Give another --dir.")
     if options.command == "failover" and bool(options.url) != bool(options.data):
         parser.error("Cannot use only one of --url and --data. Give both, or neither to start a cluster here.")
+    if options.command == "failover" and options.slow_upload_store and (options.url or options.store != "s3"):
+        parser.error("Cannot slow a store that is not started here. Give --store s3, and no --url.")
     match options.command:
         case "node-options":
             print(*NODE_OPTIONS)
@@ -114,6 +116,9 @@ def _parser() -> argparse.ArgumentParser:
     peak.add_argument("--url", action="append", help="a server that runs as a victim; give each (default: start some)")
     peak.add_argument("--data", help="with --url, a place for the benchmark's files that the servers --allow")
     peak.add_argument("--store", choices=["s3", "folder"], default="folder", help="with no --url (default: folder)")
+    peak.add_argument(
+        "--slow-upload-store", action="store_true", help="with --store s3, add two upload stores, one ten times slower"
+    )
     peak.add_argument("--faults", type=int, default=10, help="the fewest kills, and the fewest freezes (default: 10)")
     peak.add_argument("--rate", type=float, default=10, help="times the standard ingest (default: 10)")
     peak.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws the rows")

@@ -12,10 +12,14 @@ from pathlib import Path
 from ..faults.cluster import free_ports
 from ..faults.minio import BUCKET, minio
 from ..load.api import peek
+from ..load.lake import s3_put
+from .slowstore import slowed
+
+_TIMES_SLOWER = 10
 
 
 @contextlib.contextmanager
-def local_cluster(program: Path, folder: Path, store: str) -> Iterator[tuple[list[str], str]]:
+def local_cluster(program: Path, folder: Path, store: str, slow_uploads: bool) -> Iterator[tuple[list[str], str]]:
     """Yields the servers' URLs, and the place for the benchmark's files."""
     (folder / "data").mkdir(parents=True)
     data, up = str(folder / "data"), ["cluster", "up", f"--dir={folder}", "--servers=3", "--workers=1"]
@@ -24,7 +28,14 @@ def local_cluster(program: Path, folder: Path, store: str) -> Iterator[tuple[lis
             os.environ |= cleanup.enter_context(minio(folder, next(free_ports())))
             os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
             data, up = f"s3://{BUCKET}/data", [*up, f"--store=s3://{BUCKET}/tidemark"]
-        for arguments in [*up, f"--allow={data}"], ["cluster", "down", f"--dir={folder}"]:
+        up.append(f"--allow={data}")
+        if slow_uploads:
+            endpoint = os.environ["AWS_ENDPOINT_URL"]
+            s3_put(f"{endpoint}/slow", f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}", b"")
+            port = cleanup.enter_context(slowed(int(endpoint.rpartition(":")[2]), _TIMES_SLOWER))
+            up += ["--", f"--upload-store=s3://{BUCKET}/uploads"]
+            up.append(f"--upload-store=s3://slow/uploads?endpoint=http://127.0.0.1:{port}")
+        for arguments in up, ["cluster", "down", f"--dir={folder}"]:
             subprocess.run([program, *arguments], stdout=subprocess.DEVNULL, check=True)
         servers = []
         for node in json.loads((folder / "cluster.json").read_text())["nodes"]:

@@ -23,7 +23,7 @@ _SPARE_TURNS = 4
 
 def failover(folder: Path, options: Namespace) -> bool:
     """Returns whether the promise held."""
-    cluster = local_cluster(options.program, folder / "cluster", options.store)
+    cluster = local_cluster(options.program, folder / "cluster", options.store, options.slow_upload_store)
     with contextlib.nullcontext((options.url, options.data)) if options.url else cluster as (servers, data):
         report = _record(folder, servers, data, options)
     results = pauses(read_calls(folder), read_faults(folder))

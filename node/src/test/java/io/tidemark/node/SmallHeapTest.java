@@ -76,7 +76,7 @@ class SmallHeapTest {
         }
         byte[] file = parquet(TEXT, IntStream.range(0, 200_000).mapToObj(i -> "key-" + i % 199_999));
 
-        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503);
+        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503).contains(200);
 
         table.commit("alone", table.upload("rows", Api.PARQUET, file)).ok();
         assertThat(table.with("Accept", "text/csv").get("/rows").text().lines())
@@ -89,7 +89,7 @@ class SmallHeapTest {
         Api table = server.createTable("values", "", "text string");
         byte[] file = parquet(TEXT, Collections.nCopies(400, "x".repeat(MIB / 2)).stream());
 
-        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503);
+        assertThat(uploadAtOnce(table, file)).isSubsetOf(200, 503).contains(200);
         table.upload("rows", Api.PARQUET, file).ok();
     }
 

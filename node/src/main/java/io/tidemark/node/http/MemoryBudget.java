@@ -9,10 +9,13 @@ import java.util.Map;
 /** What each request holds of each {@link Pool}. Stalled requests make way for those that could get on. */
 final class MemoryBudget {
     private static final Duration MOVE_AFTER = Duration.ofMillis(200);
+    private static final Duration BETWEEN_REFUSALS = Duration.ofMillis(200);
     private static final long LOOK_AGAIN_MILLIS = 50;
 
     private final long heapBytes;
     private final Map<Pool, Map<Admission.Ticket, Long>> claims = new EnumMap<>(Pool.class);
+
+    private long lastRefusalNanos = System.nanoTime();
 
     MemoryBudget(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -28,7 +31,7 @@ final class MemoryBudget {
         long startNanos = System.nanoTime();
         while (free(pool) < bytes) {
             if (!moveOneStalled(pool)) {
-                if (System.nanoTime() - startNanos >= patience.toNanos()) {
+                if (System.nanoTime() - startNanos >= patience.toNanos() && mayRefuse(ticket, pool)) {
                     return false;
                 }
                 wait(LOOK_AGAIN_MILLIS);
@@ -42,6 +45,18 @@ final class MemoryBudget {
         if (claimsOn(pool).remove(ticket) != null) {
             notifyAll();
         }
+    }
+
+    /** Requests that grow together run out together. They are refused one by one, since what one gives back may do for the rest. */
+    private boolean mayRefuse(Admission.Ticket ticket, Pool pool) {
+        if (!claimsOn(pool).containsKey(ticket)) {
+            return true;
+        }
+        boolean due = System.nanoTime() - lastRefusalNanos >= BETWEEN_REFUSALS.toNanos();
+        if (due) {
+            lastRefusalNanos = System.nanoTime();
+        }
+        return due;
     }
 
     /** If the slow clients' pool is full too, a request is cut off, and its memory comes back when it has ended. */
