@@ -7,16 +7,22 @@ import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ScanTaskGroup;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.streaming.Trigger;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis"}} or {@code {"error"}}.
+ *
+ * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet.
  *
  * <p>The catalog {@code tidemark} has no settings but its address. {@code manifests} is the same server with planning
  * left to Spark, and {@code lake} is a catalog of plain Iceberg tables in the folder {@code $LAKE}.
@@ -30,7 +36,7 @@ public final class SqlShell {
         BufferedReader statements = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String sql = statements.readLine(); sql != null; sql = statements.readLine()) {
             try {
-                System.out.println(run(spark, sql));
+                System.out.println(sql.startsWith("STREAM ") ? stream(spark, sql.split(" ")) : run(spark, sql));
             } catch (Exception e) {
                 System.out.println(JSON.createObjectNode().put("error", causes(e)));
             }
@@ -66,15 +72,35 @@ public final class SqlShell {
     private static ObjectNode run(SparkSession spark, String sql) {
         long start = System.nanoTime();
         Dataset<Row> result = spark.sql(sql);
+        return reply(result.collectAsList())
+                .put("millis", (System.nanoTime() - start) / 1e6)
+                .put("planned_files", plannedFiles(result));
+    }
+
+    private static ObjectNode stream(SparkSession spark, String[] words) throws Exception {
+        List<Row> rows = new CopyOnWriteArrayList<>();
+        VoidFunction2<Dataset<Row>, Long> keep = (batch, id) -> rows.addAll(batch.collectAsList());
+        spark.readStream()
+                .table(words[2])
+                .writeStream()
+                .option("checkpointLocation", "streams/" + words[1])
+                .trigger(Trigger.AvailableNow())
+                .foreachBatch(keep)
+                .start()
+                .awaitTermination();
+        return reply(rows).put("millis", 0).put("planned_files", 0);
+    }
+
+    private static ObjectNode reply(List<Row> result) {
         ObjectNode reply = JSON.createObjectNode();
         ArrayNode rows = reply.putArray("rows");
-        for (Row row : result.collectAsList()) {
+        for (Row row : result) {
             ArrayNode values = rows.addArray();
             for (int i = 0; i < row.size(); i++) {
                 values.add(row.isNullAt(i) ? null : row.get(i).toString());
             }
         }
-        return reply.put("millis", (System.nanoTime() - start) / 1e6).put("planned_files", plannedFiles(result));
+        return reply;
     }
 
     private static long plannedFiles(Dataset<Row> result) {

@@ -77,6 +77,15 @@ class IncrementalReadTest {
     }
 
     @Test
+    void aReaderThatPollsMayBeFurtherBehind() throws IOException {
+        try (RESTCatalog catalog = connect("")) {
+            Table table = load(catalog, "large");
+            table.refresh();
+            assertThat(files(after(table, 25))).isEqualTo(commits(26, COMMITS));
+        }
+    }
+
+    @Test
     void aClientThatSaidItOnlyWritesFails() throws IOException {
         try (RESTCatalog catalog = connect("writers")) {
             assertThatThrownBy(() -> files(after(load(catalog, "large"), COMMITS - 1)))

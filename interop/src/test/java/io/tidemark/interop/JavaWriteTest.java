@@ -256,7 +256,7 @@ class JavaWriteTest {
     }
 
     @Test
-    void commitsHaveTheirOwnMetricAndCountInTheTablesLatency() throws IOException {
+    void commitsHaveTheirOwnMetricCountInTheTablesLatencyAndLogNoWarning() throws IOException {
         Table table = create("measured", Map.of());
         table.newAppend().appendFile(file(table, 1, "a")).commit();
         URI server = URI.create(cluster.url(0));
@@ -265,6 +265,7 @@ class JavaWriteTest {
         await().untilAsserted(() -> assertThat(Json.parse(get(server, "/v1/tables/measured/commit-latency"))
                         .get("points"))
                 .isNotEmpty());
+        assertThat(cluster.nodes.log("server-1")).content().doesNotContain("deprecated");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Read;
 import io.tidemark.client.Table;
+import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -106,6 +107,29 @@ class SparkTest {
             table.compact();
         }
         assertThat(table.info().files()).isEqualTo(1);
+    }
+
+    @Test
+    void aStreamOfALargeTableGetsEachRowOnceOrFailsIfItsStartHasExpired() {
+        var table = cluster.client.createTable(
+                "streamed", List.of(new ColumnDefinition("id", "int", true)), List.of(), null);
+        var writer = table.writer();
+        for (int first = 0; first < 600; first += 300) {
+            List<String> parts = IntStream.range(first, first + 300)
+                    .parallel()
+                    .mapToObj(id -> writer.prepare(List.<Object[]>of(new Object[] {id})))
+                    .toList();
+            table.commit("first" + first, parts.subList(0, 290)).instantOrThrow();
+            table.commit("second" + first, parts.subList(290, 300)).instantOrThrow();
+            assertRows(
+                    "STREAM first manifests.default.streamed",
+                    IntStream.range(first, first + 300)
+                            .mapToObj(id -> List.of(String.valueOf(id)))
+                            .toList());
+        }
+        table.clean(Duration.ZERO);
+        assertThatThrownBy(() -> spark.sql("STREAM late manifests.default.streamed"))
+                .hasMessageContaining("earlier-commits-are-not-listed");
     }
 
     @Test

@@ -71,7 +71,7 @@ enum ClientKind {
     static ClientKind ofWarehouse(String warehouse) {
         ClientKind kind = WAREHOUSES.get(warehouse);
         if (kind == null) {
-            throw ErrorCode.INVALID.error("Invalid warehouse '" + warehouse + "': leave it out, or use one of "
+            throw ErrorCode.INVALID.error("Invalid warehouse '" + warehouse + "': use default, or one of "
                     + new TreeSet<>(WAREHOUSES.keySet()));
         }
         return kind;

@@ -186,12 +186,14 @@ public final class IcebergCatalog {
     }
 
     private Reply config(String warehouse, ClientKind byRelease) {
-        ClientKind client = warehouse.isEmpty() ? byRelease : ClientKind.ofWarehouse(warehouse);
+        // Some clients must name a warehouse.
+        boolean unset = warehouse.isEmpty() || warehouse.equals("default");
+        ClientKind client = unset ? byRelease : ClientKind.ofWarehouse(warehouse);
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
         client.plansOnServer().ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
-        if (!warehouse.isEmpty()) {
+        if (!unset) {
             overrides.put("prefix", warehouse);
         }
         ArrayNode endpoints = config.putArray("endpoints");

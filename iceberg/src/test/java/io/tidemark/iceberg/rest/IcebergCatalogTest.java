@@ -100,6 +100,8 @@ class IcebergCatalogTest {
         Reply reply = get("/v1/config", Map.of("warehouse", "manifest"), "");
         assertThat(reply.status()).isEqualTo(400);
         assertThat(reply.body()).asString().contains("'manifest'", "manifests, streams, writers");
+        assertThat(get("/v1/config", Map.of("warehouse", "default"), "").status())
+                .isEqualTo(200);
     }
 
     @ParameterizedTest
