@@ -10,6 +10,7 @@ import io.tidemark.cli.read.LookupCommand;
 import io.tidemark.cli.read.ScanCommand;
 import io.tidemark.cli.table.CleanCommand;
 import io.tidemark.cli.table.CompactCommand;
+import io.tidemark.cli.table.FollowTable;
 import io.tidemark.cli.table.RepairCommand;
 import io.tidemark.cli.table.TableCommand;
 import io.tidemark.cli.table.TimelineCommand;
@@ -39,6 +40,7 @@ public final class Main implements Terminal.Owner {
             ClusterCommand.class,
             NodeCommand.class,
             TableCommand.class,
+            FollowTable.class,
             ImportCommand.class,
             ExportCommand.class,
             WriteCommand.class,

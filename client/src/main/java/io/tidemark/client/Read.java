@@ -29,6 +29,11 @@ public final class Read {
         return new Read(json().put("at", instant));
     }
 
+    /** One of the snapshots of the Iceberg table that the table follows. */
+    public Read atSnapshot(long snapshotId) {
+        return new Read(json().put("snapshot_id", snapshotId));
+    }
+
     /** The last instant at or before this time. */
     public Read atTime(Instant time) {
         return new Read(json().put("at_time", time.toString()));
@@ -68,7 +73,7 @@ public final class Read {
 
     /** The same read, once its reply has named the instant. */
     Read pinnedAt(long instant) {
-        return new Read(json().put("at", instant).without("at_time"));
+        return new Read(json().put("at", instant).without(List.of("at_time", "snapshot_id")));
     }
 
     ObjectNode json() {

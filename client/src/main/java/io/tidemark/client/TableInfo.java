@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table at its latest instant.
@@ -21,4 +23,18 @@ public record TableInfo(
         long storedRows,
         long bytes,
         long unsettledKeys,
-        List<IndexStatus> indexes) {}
+        List<IndexStatus> indexes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
+    /**
+     * The Iceberg table that this one follows.
+     *
+     * @param lagSeconds how long ago it was last known to have all of the source's commits
+     * @param problem why it cannot catch up, while it cannot
+     */
+    public record Follows(
+            String catalog,
+            String source,
+            @Nullable Long snapshotId,
+            @Nullable Double lagSeconds,
+            @Nullable String problem) {}
+}

@@ -128,6 +128,29 @@ public final class TidemarkClient implements AutoCloseable {
         return table;
     }
 
+    /**
+     * Makes a table that follows an Iceberg table, and returns when it has that table's current snapshot.
+     *
+     * @param catalog one that the nodes were started with
+     * @param source {@code namespace.name}
+     * @param retention how long older snapshots stay readable; null for the default
+     */
+    public Table follow(String name, String catalog, String source, @Nullable Duration retention) {
+        ObjectNode body =
+                Json.object().put("table", name).put("catalog", catalog).put("source", source);
+        if (retention != null) {
+            body.put("retain_seconds", retention.toSeconds());
+        }
+        Table table = table(name);
+        Repeats.create(() -> post("/v1/follows", body), () -> {
+            TableInfo.Follows found = table.info().follows();
+            return found != null
+                    && found.catalog().equals(catalog)
+                    && found.source().equals(source);
+        });
+        return table;
+    }
+
     /** A handle; no request is made. */
     public Table table(String name) {
         return new Table(servers, scheduler, store, name);

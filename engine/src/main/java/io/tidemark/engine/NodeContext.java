@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.build.PieceExchange;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.store.ObjectStore;
@@ -17,7 +18,8 @@ public record NodeContext(
         MeterRegistry metrics,
         Settings settings,
         RunWriter runWriter,
-        PieceExchange pieces) {
+        PieceExchange pieces,
+        Sources sources) {
     private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
@@ -40,7 +42,8 @@ public record NodeContext(
                         scheduler,
                         new ParquetFiles(store, scheduler, cache),
                         Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes())),
-                new PieceExchange(null));
+                new PieceExchange(null),
+                Sources.NONE);
     }
 
     /** For background work. Has sort buffers of its own. */
@@ -53,13 +56,18 @@ public record NodeContext(
                 metrics,
                 settings,
                 runWriter.on(other, yielding, new ParquetFiles(other, yielding, cache)),
-                pieces);
+                pieces,
+                sources);
     }
 
     /** For a worker that serves its pieces to others at this URL. */
     public NodeContext reachableAt(String url) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, new PieceExchange(url));
+                scheduler, store, cache, transport, metrics, settings, runWriter, new PieceExchange(url), sources);
+    }
+
+    public NodeContext following(Sources catalogs) {
+        return new NodeContext(scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs);
     }
 
     public ParquetFiles parquet() {

@@ -40,17 +40,22 @@ public final class StockClients {
     }
 
     public static org.apache.iceberg.DataFile writeFile(Table table, List<Column> columns, Iterable<Object[]> rows) {
+        ParquetSource written = write(table, columns, rows);
+        return DataFiles.builder(table.spec())
+                .withPath(written.location())
+                .withFileSizeInBytes(written.size())
+                .withRecordCount(written.rows())
+                .build();
+    }
+
+    /** A Parquet file with these columns, beside the table's data. */
+    public static ParquetSource write(Table table, List<Column> columns, Iterable<Object[]> rows) {
         String path = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
         try (OutputStream out =
                 new BufferedOutputStream(table.io().newOutputFile(path).create())) {
             ParquetWriter writer = new ParquetWriter(columns, out);
             rows.forEach(writer::write);
-            ParquetSource written = writer.finish(path);
-            return DataFiles.builder(table.spec())
-                    .withPath(path)
-                    .withFileSizeInBytes(written.size())
-                    .withRecordCount(written.rows())
-                    .build();
+            return writer.finish(path);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -7,6 +7,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.api.ProcessRoutes;
@@ -140,7 +141,10 @@ public final class Node implements AutoCloseable {
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
         metrics.watch(counted, cache);
-        NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings);
+        IcebergSources sources = new IcebergSources(CatalogFiles.read(options.catalogs), store, imports, scheduler);
+        stops.push(sources::close);
+        NodeContext context =
+                new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings).following(sources);
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         if (options.role.serves()) {

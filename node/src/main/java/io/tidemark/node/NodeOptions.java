@@ -48,6 +48,13 @@ public final class NodeOptions {
     @Option(names = "--allow", paramLabel = "URI", description = "A place from which files may be imported.")
     private List<String> allowed = new ArrayList<>();
 
+    @Option(
+            names = "--catalog",
+            paramLabel = "NAME=FILE",
+            description =
+                    "An Iceberg catalog whose tables may be followed. FILE has its properties, as Spark takes them.")
+    Map<String, Path> catalogs = new LinkedHashMap<>();
+
     @Option(names = "--role", description = "server, worker or both. Default: both.")
     Role role = Role.BOTH;
 

@@ -9,6 +9,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.node.access.Tokens;
@@ -64,7 +65,8 @@ public final class Crowd implements AutoCloseable {
                             new SimpleMeterRegistry(),
                             Settings.DEFAULT,
                             runs,
-                            new PieceExchange(null)),
+                            new PieceExchange(null),
+                            Sources.NONE),
                     "crowd-" + i,
                     1);
             members.add(new Member(worker, http, dead));

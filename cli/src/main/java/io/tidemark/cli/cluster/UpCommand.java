@@ -7,6 +7,7 @@ import io.tidemark.node.local.LocalCluster;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,13 @@ final class UpCommand extends ClusterAction {
 
     @Option(names = "--allow", paramLabel = "URI", description = "A place from which files may be imported.")
     private List<String> allowed = new ArrayList<>();
+
+    @Option(
+            names = "--catalog",
+            paramLabel = "NAME=FILE",
+            description =
+                    "An Iceberg catalog whose tables may be followed. FILE has its properties, as Spark takes them.")
+    private Map<String, Path> catalogs = new LinkedHashMap<>();
 
     @Option(names = "--server-cpus", paramLabel = "LIST", description = "Pin the servers to CPUs, such as 0-3,8.")
     private Optional<String> serverCpus = Optional.empty();
@@ -82,6 +90,7 @@ final class UpCommand extends ClusterAction {
                 .nodeArguments(nodeArguments);
         store.ifPresent(options::store);
         allowed.forEach(options::allow);
+        catalogs.forEach(options::catalog);
         serverCpus.ifPresent(options::serverCpus);
         workerCpus.ifPresent(options::workerCpus);
         serverHeapMib.ifPresent(options::serverHeapMib);

@@ -27,6 +27,12 @@ abstract class ReadingCommand extends TableBoundCommand {
     private @Nullable String at;
 
     @Option(
+            names = "--snapshot",
+            paramLabel = "ID",
+            description = "For a followed table: one of its source's snapshots.")
+    private @Nullable Long snapshot;
+
+    @Option(
             names = "--columns",
             paramLabel = "COLUMN",
             split = ",",
@@ -60,6 +66,7 @@ abstract class ReadingCommand extends TableBoundCommand {
 
     final Read read() {
         Read read = at == null ? Read.latest() : readAt(at);
+        read = snapshot == null ? read : read.atSnapshot(snapshot);
         read = columns.isEmpty() ? read : read.columns(columns);
         read = after == null ? read : read.after(after);
         return limit == null ? read : read.limit(limit);

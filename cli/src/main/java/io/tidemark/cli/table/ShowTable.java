@@ -31,6 +31,15 @@ final class ShowTable extends TableBoundCommand {
             terminal()
                     .println("Instants are kept for " + Durations.text(Duration.ofSeconds(info.retainSeconds()))
                             + "; the oldest is " + info.oldestInstant() + ".\n");
+            if (info.follows() instanceof TableInfo.Follows follows) {
+                terminal()
+                        .println(Words.printable("It follows " + follows.catalog() + "." + follows.source()
+                                        + (follows.snapshotId() == null ? "" : ", at snapshot " + follows.snapshotId())
+                                        + (follows.problem() == null
+                                                ? "."
+                                                : ", and cannot catch up: " + follows.problem()))
+                                + "\n");
+            }
             printColumns(terminal(), info);
             if (!info.indexes().isEmpty()) {
                 terminal().println("");

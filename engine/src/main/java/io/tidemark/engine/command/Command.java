@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
     @JsonSubTypes.Type(Commit.class),
     @JsonSubTypes.Type(ReportedCommit.class),
     @JsonSubTypes.Type(AddColumn.class),
+    @JsonSubTypes.Type(FollowCommand.class),
     @JsonSubTypes.Type(AlterTable.class),
     @JsonSubTypes.Type(DropTable.class),
     @JsonSubTypes.Type(Compact.class),

@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.job.Term;
@@ -18,6 +19,7 @@ public record Leadership(
         Builds builds,
         TableJobs jobs,
         ReadPins readPins,
+        Follower follower,
         AlterationGate alterations) {
     public static Leadership begin(
             Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
@@ -27,7 +29,9 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
+        Follower follower = new Follower(term, builds.closing());
+        follower.start();
         return new Leadership(
-                term, imports, hashes, entries, builds, jobs, new ReadPins(term), new AlterationGate(term));
+                term, imports, hashes, entries, builds, jobs, new ReadPins(term), follower, new AlterationGate(term));
     }
 }

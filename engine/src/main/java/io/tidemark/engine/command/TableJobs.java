@@ -15,6 +15,7 @@ import io.tidemark.engine.settling.Packing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -91,6 +92,7 @@ public final class TableJobs {
 
     /** Settles first, because compaction takes only settled files. */
     public void compact(Effort effort) {
+        Following.refuseWrite(term.state());
         compactRounds.run(() -> {
             unreadable.forget();
             settling.catchUp(effort);
@@ -118,6 +120,9 @@ public final class TableJobs {
 
     /** Settling and compaction take turns, also across takeovers, so that neither starves the other. */
     private void settleAndCompactIfDue() {
+        if (term.state().following() != null) {
+            return;
+        }
         Tail tail = term.state().tail();
         boolean tailIsLong = roundsIn(tail, term.settings()) >= 1 && tail.unsettledBy(Long.MAX_VALUE);
         boolean urgent = (tail.inRound() || tailIsLong) && !settling.metDamage();

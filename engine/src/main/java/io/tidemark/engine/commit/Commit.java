@@ -11,6 +11,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -63,6 +64,7 @@ public record Commit(
 
     private long commit(Leadership leader) {
         Term term = leader.term();
+        Following.refuseWrite(term.state());
         long startNanos = term.scheduler().nanoTime();
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
         OptionalLong first = term.state().ledger().judge(idAlone);

@@ -83,12 +83,13 @@ public final class Job implements AutoCloseable {
         if (failed.isDone()) {
             result.cancel(false);
         }
-        return result.thenApply(done -> {
+        CompletableFuture<R> outcome = result.thenApply(done -> {
             synchronized (tasks) {
                 tasks.remove(result);
             }
             return done.get(task.resultType());
         });
+        return term.lostFiles().explained(outcome, term.scheduler());
     }
 
     /** Queues a record behind this job's earlier ones. A refusal fails the job. */

@@ -16,9 +16,13 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** One server's term as a table's sequencer: what its jobs work with. */
-public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
+public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, LostFiles lostFiles) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
+
+    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
+        this(node, sequencer, board, lifetime, new LostFiles());
+    }
 
     public TableState state() {
         return sequencer.state();
@@ -83,7 +87,7 @@ public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifet
         return changes().watch(new Chore(this, what, due, pause, step)::startIfDue);
     }
 
-    static TidemarkException ended() {
+    public static TidemarkException ended() {
         return ErrorCode.UNAVAILABLE.error("This server no longer sequences the table");
     }
 }

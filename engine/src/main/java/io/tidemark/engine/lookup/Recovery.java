@@ -20,6 +20,7 @@ final class Recovery {
 
     /** Returns a state to go on with. Throws {@code expired} if the instant is gone, or the damage if it is real. */
     TableState after(DamagedObjectException damage, TableState used, long instant) {
+        source.explainLostFile(damage.location());
         TableState fresh = source.fresh();
         fresh.checkReadable(instant);
         String location = damage.location();

@@ -28,6 +28,9 @@ public interface TableSource {
     /** Asks for the run to be discarded, so that its files are indexed again. */
     void reportDamagedRun(long indexId, long runId);
 
+    /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
+    default void explainLostFile(String location) {}
+
     /** The workers for one verification, or null if the reader is to do it alone. */
     default @Nullable Surveyors surveyors(TableState state) {
         return null;

@@ -8,6 +8,7 @@ import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.settling.FindSuspects;
 import io.tidemark.engine.settling.PackKeys;
@@ -19,6 +20,7 @@ import io.tidemark.engine.verify.TakeSurvey;
 @JsonSubTypes({
     @JsonSubTypes.Type(IndexFiles.class),
     @JsonSubTypes.Type(IndexRows.class),
+    @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(MergeRange.class),
     @JsonSubTypes.Type(PackKeys.class),
     @JsonSubTypes.Type(FindSuspects.class),

@@ -1,6 +1,7 @@
 package io.tidemark.format.key;
 
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,15 @@ public final class KeyBatchBuilder {
     public void add(@Nullable Object[] row) {
         keys.discardUnfinished();
         for (int i = 0; i < positions.length; i++) {
-            keys.put(keyColumns.get(i).type(), row[positions[i]], i == positions.length - 1);
+            Type type = keyColumns.get(i).type();
+            Object value = row[positions[i]];
+            // An index may hold an int column as a long, so that the column can be widened.
+            keys.put(
+                    type,
+                    type == Type.Primitive.LONG && value instanceof Integer narrow
+                            ? (Object) narrow.longValue()
+                            : value,
+                    i == positions.length - 1);
         }
         keys.endKey();
     }

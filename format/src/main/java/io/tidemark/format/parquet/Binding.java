@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param constants by column id, as text: values that a partitioned table keeps outside its files
  * @param quirk why Iceberg readers would see other values in the file, if they would
  * @param revision of the rules under which the file was taken in. Its index entries follow them, so its reads must too.
+ * @param names stand in for the field ids of a file that has none
  */
 public record Binding(
         boolean byFieldId,
         Map<Integer, String> constants,
         @Nullable String quirk,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names) {
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
     public static final int REVISION = 1;
 
@@ -29,10 +31,14 @@ public record Binding(
     }
 
     public Binding(boolean byFieldId, Map<Integer, String> constants) {
-        this(byFieldId, constants, null, 0);
+        this(byFieldId, constants, null, 0, null);
+    }
+
+    public Binding withNames(@Nullable FieldNames mapped) {
+        return new Binding(byFieldId, constants, quirk, revision, mapped);
     }
 
     Binding inspected(@Nullable String foundQuirk) {
-        return new Binding(byFieldId, constants, foundQuirk, REVISION);
+        return new Binding(byFieldId, constants, foundQuirk, REVISION, names);
     }
 }

@@ -22,6 +22,7 @@ import io.tidemark.format.schema.Types;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -53,8 +54,15 @@ public final class ParquetFiles {
 
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
+        return inspect(location, schema, fields -> binding);
+    }
+
+    /** For a binding that depends on the file's fields. */
+    public ParquetSource inspect(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return asInput(location, () -> {
-            Inspected file = inspectForeign(location, binding.inspected(null));
+            Inspected unbound = inspectForeign(location, Binding.BY_NAME);
+            Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null);
+            Inspected file = new Inspected(unbound.source().withBinding(binding), unbound.footer(), unbound.metadata());
             Projection projection = new Projection(
                     location, file.footer().schema(), file.source().binding(), schema.columns());
             ParquetSource source = checkValues(file, schema, projection);

@@ -1,9 +1,15 @@
 package io.tidemark.iceberg.metadata;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -26,6 +32,39 @@ public final class StoreFileIO implements FileIO {
 
     public byte[] read(String path, long offset, long length) {
         return store.read(new Slice(locate(path), offset, length));
+    }
+
+    /**
+     * Takes a metadata file, or the folder of a table in a Hadoop catalog. In other catalogs' folders the highest-numbered
+     * file may be of a commit that failed, so only they can tell.
+     */
+    public TableMetadata currentMetadata(String path) {
+        if (path.contains(".metadata.json")) {
+            return TableMetadataParser.read(this, path);
+        }
+        String folder = path.replaceFirst("/?$", "/metadata/");
+        String hint = locate(folder + "version-hint.text");
+        if (store.stat(hint).isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot tell the current snapshot of " + path
+                    + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.");
+        }
+        int version = Integer.parseInt(new String(store.get(hint), StandardCharsets.UTF_8).strip());
+        // The hint is written after the commit, and may lag.
+        while (numbered(folder, version + 1).isPresent()) {
+            version++;
+        }
+        return TableMetadataParser.read(
+                this,
+                numbered(folder, version)
+                        .orElseThrow(() ->
+                                ErrorCode.INVALID.error("Cannot find the metadata file that " + hint + " names")));
+    }
+
+    private Optional<String> numbered(String folder, int version) {
+        return Stream.of(".metadata.json", ".gz.metadata.json")
+                .map(ending -> folder + "v" + version + ending)
+                .filter(path -> store.stat(locate(path)).isPresent())
+                .findFirst();
     }
 
     @Override

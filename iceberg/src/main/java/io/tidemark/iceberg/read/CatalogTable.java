@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
@@ -25,6 +26,10 @@ public record CatalogTable(
         Matcher pinned = AT_INSTANT.matcher(name);
         TableState state = server.table(pinned.matches() ? pinned.group(1) : name);
         long at = pinned.matches() ? Long.parseLong(pinned.group(2)) : state.instant();
+        if (state.following() instanceof Following following) {
+            throw ErrorCode.INVALID.error("Cannot describe table '" + state.name() + "' at an instant: it follows "
+                    + following.source() + ". Ask for one of that table's snapshots.");
+        }
         state.checkReadable(at);
         return new CatalogTable(
                 state,

@@ -14,6 +14,7 @@ import org.apache.iceberg.expressions.BoundTerm;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.TimestampType;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ sealed interface ColumnFilter {
 
     /** Empty for a predicate that no index can be trusted with. */
     static Optional<ColumnFilter> of(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
-        if (!(bind(unbound, view, caseSensitive) instanceof BoundPredicate<?> predicate)
+        if (!(bind(unbound, view.icebergSchema(), caseSensitive) instanceof BoundPredicate<?> predicate)
                 || !(predicate.term() instanceof BoundReference<?> reference)) {
             return Optional.empty();
         }
@@ -46,13 +47,33 @@ sealed interface ColumnFilter {
                 .flatMap(column -> Optional.ofNullable(of(column, predicate)));
     }
 
-    private static Expression bind(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
+    /** The predicate as Iceberg can prune by it, or true if clients mean different things by it. */
+    static Expression trusted(UnboundPredicate<?> unbound, org.apache.iceberg.Schema schema, boolean caseSensitive) {
+        if (!(bind(unbound, schema, caseSensitive) instanceof BoundPredicate<?> bound)) {
+            return Expressions.alwaysTrue();
+        }
+        NestedField field = NestedField.optional(1, "term", bound.term().type());
+        if (unbound.literals() != null
+                && !unambiguous(
+                        IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
+                                .getFirst(),
+                        unbound)) {
+            return Expressions.alwaysTrue();
+        }
+        return zoned(bound.term(), unbound) ? inUtc(unbound) : unbound;
+    }
+
+    private static boolean zoned(BoundTerm<?> term, UnboundPredicate<?> unbound) {
+        return term.type().equals(TimestampType.withZone())
+                && term instanceof BoundReference
+                && unbound.literals() != null;
+    }
+
+    private static Expression bind(
+            UnboundPredicate<?> unbound, org.apache.iceberg.Schema schema, boolean caseSensitive) {
         try {
-            BoundTerm<?> term = unbound.term().bind(view.icebergSchema().asStruct(), caseSensitive);
-            boolean zoned = term.type().equals(TimestampType.withZone())
-                    && term instanceof BoundReference
-                    && unbound.literals() != null;
-            return (zoned ? inUtc(unbound) : unbound).bind(view.icebergSchema().asStruct(), caseSensitive);
+            BoundTerm<?> term = unbound.term().bind(schema.asStruct(), caseSensitive);
+            return (zoned(term, unbound) ? inUtc(unbound) : unbound).bind(schema.asStruct(), caseSensitive);
         } catch (RuntimeException e) {
             // Such as a filter on _file. The client applies the whole filter itself, or reports its fault.
             return unbound;

@@ -12,6 +12,7 @@ import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
+import io.tidemark.iceberg.read.FollowedTable;
 import io.tidemark.iceberg.read.ScanPlanner;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;
@@ -21,6 +22,7 @@ import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,12 +90,17 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(
                 Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
-                call -> Reply.of(new ScanPlanner(context, call.dialect)
-                        .plan(CatalogTable.open(server, call.table()), call.json())));
+                call -> Reply.of(followed(call.table())
+                        .map(table -> table.plan(
+                                call.json(), call.dialect, context.scheduler().uniqueName()))
+                        .orElseGet(() -> new ScanPlanner(context, call.dialect)
+                                .plan(CatalogTable.open(server, call.table()), call.json()))));
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
-                call -> Reply.of(new ScanPlanner(context, call.dialect)
-                        .fetch(CatalogTable.open(server, call.table()), call.json())));
+                call -> Reply.of(followed(call.table())
+                        .map(table -> table.fetch(call.json(), call.dialect))
+                        .orElseGet(() -> new ScanPlanner(context, call.dialect)
+                                .fetch(CatalogTable.open(server, call.table()), call.json()))));
     }
 
     /**
@@ -224,12 +231,19 @@ public final class IcebergCatalog {
         return loader.forExport(server, table);
     }
 
+    private Optional<FollowedTable> followed(String table) {
+        return FollowedTable.open(context, server, table);
+    }
+
     private Reply tableExists(Call call) {
-        CatalogTable.open(server, call.table());
+        if (!server.follows(call.table())) {
+            CatalogTable.open(server, call.table());
+        }
         return Reply.NO_CONTENT;
     }
 
     private Reply commit(Call call) {
+        FollowedTable.refuseWrite(server, call.table());
         Optional<TableCommitter.Appended> appended = committer.commit(call.table(), call.json(), call.caller);
         try {
             return loadAfterChange(call.table(), call);
@@ -243,8 +257,11 @@ public final class IcebergCatalog {
     }
 
     private Reply dropTable(Call call) {
+        TableState table = server.table(call.table());
         server.dropTable(
-                server.table(call.table()), !Boolean.parseBoolean(call.query.get("purgeRequested")), call.caller);
+                table,
+                table.following() == null && !Boolean.parseBoolean(call.query.get("purgeRequested")),
+                call.caller);
         return Reply.NO_CONTENT;
     }
 
@@ -258,6 +275,10 @@ public final class IcebergCatalog {
     }
 
     private Reply load(String table, Call call, Occasion occasion) {
+        Optional<FollowedTable> followed = followed(table);
+        if (followed.isPresent()) {
+            return loaded(followed.get().metadata(), followed.get().metadataLocation(), call.client);
+        }
         TableLoader.Loaded loaded = loader.load(server, table, call.client.audience(call.dialect, occasion));
         return loaded(loaded.metadata(), loaded.location(), call.client);
     }

@@ -12,17 +12,13 @@ import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -42,41 +38,13 @@ final class IcebergSource {
     }
 
     ForeignTable read(String source) {
-        TableMetadata metadata =
-                TableMetadataParser.read(io, IcebergPaths.of(context.store(), metadataFile(policy.check(source))));
+        TableMetadata metadata = io.currentMetadata(IcebergPaths.of(context.store(), policy.check(source)));
         List<Column> columns = IcebergSchemas.columnsOf(metadata.schema());
         List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler());
         return new ForeignTable(
                 Description.of(metadata.schema()),
                 metadata.lastColumnId(),
                 context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)));
-    }
-
-    /** In other catalogs' folders the highest-numbered file may be of a commit that failed, so only they can tell. */
-    private String metadataFile(String source) {
-        if (source.contains(".metadata.json")) {
-            return source;
-        }
-        String folder = source.replaceFirst("/?$", "/metadata/");
-        String hint = policy.check(folder + "version-hint.text");
-        if (context.store().stat(hint).isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot tell the current snapshot of " + source
-                    + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.");
-        }
-        int version = Integer.parseInt(new String(context.store().get(hint), StandardCharsets.UTF_8).strip());
-        // The hint is written after the commit, and may lag.
-        while (numbered(folder, version + 1).isPresent()) {
-            version++;
-        }
-        return numbered(folder, version)
-                .orElseThrow(() -> ErrorCode.INVALID.error("Cannot find the metadata file that " + hint + " names"));
-    }
-
-    private Optional<String> numbered(String folder, int version) {
-        return Stream.of(".metadata.json", ".gz.metadata.json")
-                .map(ending -> policy.check(folder + "v" + version + ending))
-                .filter(location -> context.store().stat(location).isPresent())
-                .findFirst();
     }
 
     private ForeignTable.File describe(TableMetadata metadata, List<Column> columns, LiveFile file) {

@@ -36,7 +36,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
     List<Route> routes() {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
-                        .withQuery("at", "at_time", "columns", "column", "limit", "after"),
+                        .withQuery("at", "at_time", "snapshot_id", "columns", "column", "limit", "after"),
                 Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup)
                         .needing(Access.READ),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
@@ -45,12 +45,18 @@ record ReadRoutes(Server server, Scheduler scheduler) {
     private void scan(Exchange exchange) throws IOException {
         RowReply reply = new RowReply(exchange, scheduler);
         ReadOptions options = options(
-                instant(exchange, exchange.queryInteger("at"), exchange.query("at_time"), exchange.query("after")),
+                instant(
+                        exchange,
+                        exchange.queryInteger("at"),
+                        exchange.query("snapshot_id").map(FollowRoutes::snapshotId),
+                        exchange.query("at_time"),
+                        exchange.query("after")),
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
         ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
-        try (Answer answer = read(exchange, reader -> reader.scan(options))) {
+        try (Answer answer = read(exchange, options, reader -> reader.scan(options))) {
+            nameSnapshot(exchange, answer.instant());
             reply.send(answer, false, false);
         }
     }
@@ -74,6 +80,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 "to",
                 "is_null",
                 "at",
+                "snapshot_id",
                 "at_time",
                 "columns",
                 "limit",
@@ -95,18 +102,20 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
             }
             ReadMemory.reserveCount(exchange);
-            Count count = read(exchange, reader -> reader.count(Paths.index(exchange), condition, options));
+            Count count = read(exchange, options, reader -> reader.count(Paths.index(exchange), condition, options));
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
                     .put("count", count.count())
                     .putPOJO("stats", count.stats());
+            nameSnapshot(exchange, count.instant());
             exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
         Supplier<Answer> lookup =
-                () -> read(exchange, reader -> reader.lookup(Paths.index(exchange), condition, options));
+                () -> read(exchange, options, reader -> reader.lookup(Paths.index(exchange), condition, options));
         try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
+            nameSnapshot(exchange, answer.instant());
             reply.send(answer, true, explain);
         }
     }
@@ -121,14 +130,34 @@ record ReadRoutes(Server server, Scheduler scheduler) {
     }
 
     private Verification verify(Exchange exchange) {
-        Long at = exchange.fields("at").integer("at", 0).orElse(null);
+        Fields request = exchange.fields("at", "snapshot_id");
+        Optional<Long> at = instant(
+                exchange,
+                request.integer("at", 0),
+                FollowRoutes.snapshotId(request),
+                Optional.empty(),
+                Optional.empty());
         ReadMemory.reserveVerify(exchange, server.table(Paths.table(exchange)));
-        return read(exchange, reader -> reader.verify(Paths.index(exchange), at));
+        return read(
+                exchange,
+                at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),
+                reader -> reader.verify(Paths.index(exchange), at.orElse(null)));
     }
 
-    private <T> T read(Exchange exchange, Function<TableReader, T> question) {
+    private void nameSnapshot(Exchange exchange, long instant) {
+        server.source(Paths.table(exchange))
+                .snapshotAt(instant)
+                .ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
+    }
+
+    private <T> T read(Exchange exchange, ReadOptions options, Function<TableReader, T> question) {
         String table = Paths.table(exchange);
-        return CurrentTable.call(server, table, () -> question.apply(server.reader(table)));
+        return CurrentTable.call(server, table, () -> {
+            if (options.at() == null && options.after() == null) {
+                server.source(table).catchUp();
+            }
+            return question.apply(server.reader(table));
+        });
     }
 
     private ReadOptions lookupOptions(Exchange exchange, Fields request) {
@@ -136,6 +165,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 instant(
                         exchange,
                         request.integer("at", 0),
+                        FollowRoutes.snapshotId(request),
                         request.optionalText("at_time"),
                         request.optionalText("after")),
                 request.optionalTexts("columns"),
@@ -154,7 +184,21 @@ record ReadRoutes(Server server, Scheduler scheduler) {
     }
 
     private Optional<Long> instant(
-            Exchange exchange, Optional<Long> at, Optional<String> time, Optional<String> after) {
+            Exchange exchange,
+            Optional<Long> at,
+            Optional<Long> snapshot,
+            Optional<String> time,
+            Optional<String> after) {
+        if (snapshot.isPresent()) {
+            if (at.isPresent() || time.isPresent()) {
+                throw ErrorCode.INVALID.error("Invalid request: give only one of at, at_time and snapshot_id");
+            }
+            // A later page stays at the first one's instant, though a later one may stand for the snapshot by now.
+            return after.isPresent()
+                    ? Optional.empty()
+                    : Optional.of(
+                            server.source(server.table(Paths.table(exchange))).instantOf(snapshot.get()));
+        }
         if (time.isEmpty()) {
             return at;
         }
@@ -167,7 +211,10 @@ record ReadRoutes(Server server, Scheduler scheduler) {
             return Optional.empty();
         }
         TableState table = server.table(Paths.table(exchange));
-        long found = table.instantAt(TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment)))
+        long millis = TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment));
+        long found = (table.following() == null
+                        ? table.instantAt(millis)
+                        : server.source(table).instantAt(millis))
                 .orElseThrow(() -> ErrorCode.EXPIRED.error(
                         "Table '" + table.name() + "' retains no instant from " + moment + " or before"));
         // No rows change between one event and the next, so the oldest instant stands in for the last event before it.

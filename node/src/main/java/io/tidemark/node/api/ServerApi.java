@@ -30,6 +30,7 @@ public record ServerApi(
                                 .routes(),
                         new UpkeepRoutes(context, server).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
+                        new FollowRoutes(context, server).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
                                 .routes(),

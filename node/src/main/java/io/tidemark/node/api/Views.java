@@ -7,6 +7,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.http.Json;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.StoredRun;
@@ -17,10 +18,10 @@ import java.util.List;
 import java.util.Locale;
 
 /** How tables, indexes and events look in JSON. */
-record Views(boolean hasWorkers) {
+record Views(Server server, boolean hasWorkers) {
     /** Workers poll every server, so any server can tell whether there are some. */
     static Views of(Server server) {
-        return new Views(server.board().slots() > 0);
+        return new Views(server, server.board().slots() > 0);
     }
 
     ObjectNode table(TableState table) {
@@ -46,6 +47,10 @@ record Views(boolean hasWorkers) {
                 .put(
                         "sequencer",
                         table.leader().url().isEmpty() ? null : table.leader().url());
+        if (table.following() instanceof Following following) {
+            view.set(
+                    "follows", FollowRoutes.view(following, server.source(table).lag()));
+        }
         return view.set("indexes", indexes(table));
     }
 

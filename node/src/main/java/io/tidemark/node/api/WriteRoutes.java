@@ -18,6 +18,8 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 
@@ -51,7 +53,9 @@ record WriteRoutes(
     }
 
     private String upload(Exchange exchange) {
-        TableSpec table = server.table(Paths.table(exchange)).spec();
+        TableState state = server.table(Paths.table(exchange));
+        Following.refuseWrite(state);
+        TableSpec table = state.spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
 
         if (server.sequences(Paths.table(exchange))) {

@@ -82,6 +82,11 @@ public final class ClusterOptions {
             return this;
         }
 
+        /** Adds an Iceberg catalog whose tables may be followed. The nodes read the file each time they start. */
+        public Builder catalog(String name, Path properties) {
+            return nodeArguments(List.of("--catalog", name + "=" + properties.toAbsolutePath()));
+        }
+
         /** Adds options of the {@code node} command, for every node. */
         public Builder nodeArguments(List<String> arguments) {
             options.nodeArguments.addAll(arguments);

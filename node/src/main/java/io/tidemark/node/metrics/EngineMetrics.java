@@ -22,12 +22,14 @@ final class EngineMetrics {
 
     private final MeterRegistry registry;
     private final Server server;
+    private final MultiGauge lags;
     private final List<TableGauge> tableGauges = new ArrayList<>();
     private final List<IndexGauge> indexGauges = new ArrayList<>();
 
     EngineMetrics(MeterRegistry registry, Server server, String url) {
         this.registry = registry;
         this.server = server;
+        this.lags = MultiGauge.builder("tidemark.follow.lag.seconds").register(registry);
         table("instant", TableState::instant);
         table("files", table -> table.files().live().files());
         table("rows", table -> table.files().live().rows());
@@ -64,6 +66,14 @@ final class EngineMetrics {
 
     void refresh() {
         List<TableState> tables = server.knownTables();
+        List<MultiGauge.Row<?>> followed = new ArrayList<>();
+        tables.stream()
+                .filter(table -> table.following() != null)
+                .forEach(table -> server.source(table)
+                        .lagIfSequencer()
+                        .ifPresent(lag -> followed.add(
+                                MultiGauge.Row.of(Tags.of("table", table.name()), lag.toMillis() / 1000.0))));
+        lags.register(followed, true);
         for (TableGauge each : tableGauges) {
             List<MultiGauge.Row<?>> rows = new ArrayList<>();
             for (TableState table : tables) {

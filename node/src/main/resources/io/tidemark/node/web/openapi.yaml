@@ -49,6 +49,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/follows:
+    post:
+      operationId: follow
+      summary: Make a table that follows an Iceberg table in its own catalog
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [table, catalog, source]
+              properties:
+                table: {type: string}
+                catalog: {type: string, description: One that the nodes were started with}
+                source: {type: string, description: namespace.name}
+                retain_seconds: {type: integer, minimum: 0, default: 3600}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -289,6 +309,7 @@ paths:
       parameters:
         - {name: at, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: at_time, in: query, schema: {type: string, format: date-time}}
+        - {name: snapshot_id, in: query, description: For a followed table, schema: {$ref: "#/components/schemas/Long"}}
         - {name: columns, in: query, explode: false, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: column, in: query, description: Once for each column, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
@@ -393,6 +414,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
+                snapshot_id: {type: [integer, string], format: int64}
                 at: {$ref: "#/components/schemas/Long"}
       responses:
         "200":
@@ -607,6 +629,9 @@ components:
     Rows:
       description: Streamed. If the server fails half-way, it cuts the connection with no last chunk.
       headers:
+        Tidemark-Snapshot:
+          description: The snapshot that was read, if the table is a followed one
+          schema: {$ref: "#/components/schemas/Long"}
         Tidemark-Instant:
           description: The instant that was read
           schema: {$ref: "#/components/schemas/Long"}
@@ -660,6 +685,15 @@ components:
         bytes: {$ref: "#/components/schemas/Long"}
         retained_bytes: {$ref: "#/components/schemas/Long"}
         unsettled_keys: {$ref: "#/components/schemas/Long"}
+        follows:
+          type: object
+          additionalProperties: false
+          properties:
+            catalog: {type: string}
+            source: {type: string}
+            snapshot_id: {type: [integer, "null"], format: int64}
+            lag_seconds: {type: [number, "null"]}
+            problem: {type: [string, "null"]}
         sequencer: {type: [string, "null"]}
         indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
     Index:
@@ -725,6 +759,7 @@ components:
         is_null: {type: boolean, const: true}
         at: {$ref: "#/components/schemas/Long"}
         at_time: {type: string, format: date-time}
+        snapshot_id: {type: [integer, string], format: int64, description: For a followed table}
         columns: {$ref: "#/components/schemas/Texts"}
         limit: {$ref: "#/components/schemas/Long"}
         after: {type: string, description: The next of an earlier reply}

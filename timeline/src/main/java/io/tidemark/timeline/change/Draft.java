@@ -6,6 +6,7 @@ import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Ledger;
@@ -26,7 +27,7 @@ public final class Draft {
     private static final int MARKS_PER_REQUEST_WINDOW = 100;
 
     final TableState before;
-    final long instant;
+    long instant;
     final long timeMillis;
     final @Nullable String caller;
     TableHeader header;
@@ -39,6 +40,9 @@ public final class Draft {
     Ledger ledger;
     TreePMap<Long, Event> history;
     TreePMap<Long, Snapshot> snapshots;
+
+    @Nullable
+    Following following;
 
     Draft(TableState before, long timeMillis, @Nullable String caller) {
         this.before = before;
@@ -55,6 +59,12 @@ public final class Draft {
         ledger = before.ledger();
         history = before.history();
         snapshots = before.snapshots();
+        following = before.following();
+    }
+
+    /** For a record that takes several instants, or later ones. Those passed over show the table as it was before. */
+    void skipTo(long later) {
+        instant = later;
     }
 
     void note(Event.Kind kind, String detail) {
@@ -121,6 +131,7 @@ public final class Draft {
                 pins,
                 ledger.marked(instant, timeMillis, spacingMillis),
                 history,
-                snapshots);
+                snapshots,
+                following);
     }
 }

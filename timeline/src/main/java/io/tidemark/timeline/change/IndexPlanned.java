@@ -6,6 +6,7 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.IndexPlan;
 import io.tidemark.timeline.state.Names;
@@ -53,7 +54,10 @@ public record IndexPlanned(
     @Override
     public void apply(Draft draft) {
         Schema schema = draft.header.schema();
-        List<Column> indexed = columns.stream().map(schema::column).toList();
+        List<Column> indexed = columns.stream()
+                .map(schema::column)
+                .map(column -> draft.following == null ? column : Following.indexed(column))
+                .toList();
 
         Layout chosen = Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
         IndexPlan plan = new IndexPlan(

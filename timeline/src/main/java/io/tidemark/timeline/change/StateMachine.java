@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,13 @@ public final class StateMachine {
     public static Verdict decide(TableState state, Change change) {
         if (state.header().dropped() && !(change instanceof Fenced)) {
             throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has been dropped");
+        }
+        if (change instanceof Committed
+                || change instanceof Compacted
+                || change instanceof FilesWithdrawn
+                || change instanceof ColumnAdded
+                || change instanceof TableAltered) {
+            Following.refuseWrite(state);
         }
         return change.decide(state);
     }

@@ -76,7 +76,8 @@ record CheckpointForm(int sliceEntries) {
                             state.pins(),
                             state.ledger(),
                             history,
-                            snapshots));
+                            snapshots,
+                            state.following()));
         }
     }
 

@@ -23,6 +23,8 @@ public record Event(
         CREATE,
         COMMIT,
         IMPORT,
+        SNAPSHOT,
+        SCHEMA,
         COMPACT,
         REPAIR,
         ADD_COLUMN,

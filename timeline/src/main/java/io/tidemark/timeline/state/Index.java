@@ -1,6 +1,8 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,19 @@ public record Index(
 
     public Index with(LockTimes changed) {
         return new Index(plan, status, outcome, reason, maxRowsPerSecond, changed, backfill, coverage, duplicateKeys);
+    }
+
+    /** For columns that give the same keys. */
+    public Index withColumns(List<Column> renamed) {
+        IndexPlan changed = new IndexPlan(
+                name(),
+                new IndexSpec(id(), spec().layout(), renamed),
+                plan.requestId(),
+                plan.timeMillis(),
+                plan.fileIds(),
+                plan.rows());
+        return new Index(
+                changed, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, coverage, duplicateKeys);
     }
 
     public Index limitedTo(long rate) {

@@ -11,6 +11,7 @@ package io.tidemark.timeline.state;
 public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
     public enum Kind {
         SETTLE,
+        FOLLOW,
         COMPACT,
         INDEX,
         CLEAN,

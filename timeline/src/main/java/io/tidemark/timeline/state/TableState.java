@@ -21,6 +21,7 @@ import org.pcollections.TreePMap;
  * @param pins by id
  * @param history the retained events that users can see, by instant
  * @param snapshots by instant, from the one that is in force at the horizon
+ * @param following null unless the table mirrors an Iceberg table
  */
 public record TableState(
         TableHeader header,
@@ -33,7 +34,8 @@ public record TableState(
         TreePMap<Long, Pin> pins,
         Ledger ledger,
         TreePMap<Long, Event> history,
-        TreePMap<Long, Snapshot> snapshots) {
+        TreePMap<Long, Snapshot> snapshots,
+        @Nullable Following following) {
 
     /** The state before a log's first record. */
     public static final TableState UNBORN = new TableState(
@@ -47,7 +49,8 @@ public record TableState(
             TreePMap.empty(),
             Ledger.EMPTY,
             TreePMap.empty(),
-            TreePMap.empty());
+            TreePMap.empty(),
+            null);
 
     public String id() {
         return header.id();
@@ -123,7 +126,8 @@ public record TableState(
                 pins,
                 Ledger.EMPTY,
                 TreePMap.empty(),
-                TreePMap.empty());
+                TreePMap.empty(),
+                null);
     }
 
     public Optional<Index> findIndex(String name) {

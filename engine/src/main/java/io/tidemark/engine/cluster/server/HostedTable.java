@@ -48,6 +48,7 @@ final class HostedTable implements TableSource {
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile boolean released;
     private final TableReader reader;
+    private final SourceView source;
     private final AtomicBoolean started = new AtomicBoolean();
 
     HostedTable(Host host, HostedTables tables, String id) {
@@ -61,6 +62,7 @@ final class HostedTable implements TableSource {
         this.summons = new Summons(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, timeline, succession, summons);
         this.closing = new Closing(host, this);
+        this.source = new SourceView(this, scheduler);
         this.reader = new TableReader(host.node(), this, host.scratch());
     }
 
@@ -124,6 +126,15 @@ final class HostedTable implements TableSource {
 
     Succession succession() {
         return succession;
+    }
+
+    SourceView source() {
+        return source;
+    }
+
+    @Override
+    public void explainLostFile(String location) {
+        source.explainLostFile(location);
     }
 
     TableReader reader() {

@@ -17,6 +17,7 @@ import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -176,6 +177,20 @@ public final class Server implements AutoCloseable {
 
     private void awaitWhile(HostedTable table, Duration longest, Predicate<TableState> test) {
         table.timeline().advances().await(host.node().scheduler(), longest, () -> !test.test(table.known()));
+    }
+
+    /** Whether the table of this name follows an Iceberg table, as far as this server knows. */
+    public boolean follows(String name) {
+        return Names.valid(name)
+                && tables.find(name).filter(table -> table.source().followed()).isPresent();
+    }
+
+    public SourceView source(String table) {
+        return open(table).source();
+    }
+
+    public SourceView source(TableState table) {
+        return tables.hosted(table.id()).source();
     }
 
     public TableReader reader(String table) {

@@ -2,6 +2,7 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.FileField.Shape;
 import io.tidemark.format.parquet.footer.FileSchema;
@@ -93,6 +94,10 @@ public final class Projection {
     }
 
     private int find(Column column, List<FileField> fields, String name) {
+        FieldNames mapped = binding.names();
+        if (mapped != null) {
+            return only(fields, field -> mapped.binds(column.id(), field.name()), name);
+        }
         if (binding.byFieldId()) {
             return only(fields, field -> field.id() != null && field.id() == column.id(), name);
         }

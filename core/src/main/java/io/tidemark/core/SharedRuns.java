@@ -1,0 +1,52 @@
+package io.tidemark.core;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs some work once at a time. All who ask meanwhile share the next run, so none gets a result older than its call. */
+public final class SharedRuns<T> {
+    private final Scheduler scheduler;
+    private final Supplier<T> work;
+    private @Nullable CompletableFuture<T> waiting;
+    private boolean running;
+
+    public SharedRuns(Scheduler scheduler, Supplier<T> work) {
+        this.scheduler = scheduler;
+        this.work = work;
+    }
+
+    /** The outcome of a run that begins after this call. */
+    public CompletableFuture<T> next() {
+        CompletableFuture<T> outcome;
+        boolean idle;
+        synchronized (this) {
+            outcome = Objects.requireNonNullElseGet(waiting, CompletableFuture::new);
+            waiting = outcome;
+            idle = !running;
+            running = true;
+        }
+        if (idle) {
+            scheduler.start(this::drain);
+        }
+        return outcome;
+    }
+
+    private void drain() {
+        for (CompletableFuture<T> outcome = take(); outcome != null; outcome = take()) {
+            try {
+                outcome.complete(work.get());
+            } catch (RuntimeException | Error e) {
+                outcome.completeExceptionally(e);
+            }
+        }
+    }
+
+    private synchronized @Nullable CompletableFuture<T> take() {
+        CompletableFuture<T> taken = waiting;
+        waiting = null;
+        running = taken != null;
+        return taken;
+    }
+}

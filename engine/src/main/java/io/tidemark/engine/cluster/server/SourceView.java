@@ -1,0 +1,118 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SharedRuns;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
+public final class SourceView {
+    private final HostedTable table;
+    private final Scheduler scheduler;
+    private final SharedRuns<Long> catchUps;
+
+    SourceView(HostedTable table, Scheduler scheduler) {
+        this.table = table;
+        this.scheduler = scheduler;
+        this.catchUps = new SharedRuns<>(scheduler, () -> ask(new FollowCommand.CatchUp()));
+    }
+
+    public boolean followed() {
+        return table.known().following() != null;
+    }
+
+    /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
+    public void catchUp() {
+        if (followed()) {
+            scheduler.await(catchUps.next());
+        }
+    }
+
+    /** A retained instant that holds the rows of one of the source's snapshots. */
+    public long instantOf(long snapshotId) {
+        if (!followed()) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid snapshot_id: table '" + table.known().name() + "' follows no Iceberg table. Give at.");
+        }
+        return findInstant(snapshotId)
+                .orElseThrow(
+                        () -> ErrorCode.EXPIRED.error(
+                                "Table '" + table.known().name() + "' has no snapshot " + snapshotId
+                                        + ". It has expired, is from before the table was followed, or was never on the main branch."));
+    }
+
+    private Optional<Long> findInstant(long snapshotId) {
+        Predicate<Snapshot> wanted = snapshot -> snapshot.id() == snapshotId && snapshotId != SourceSnapshot.NO_ID;
+        return lastInstant(wanted).or(() -> {
+            catchUp();
+            return lastInstant(wanted);
+        });
+    }
+
+    /** A retained instant that holds what was current at a time, by the source's clocks. */
+    public OptionalLong instantAt(long timeMillis) {
+        catchUp();
+        return lastInstant(snapshot -> snapshot.timeMillis() <= timeMillis)
+                .map(OptionalLong::of)
+                .orElseGet(OptionalLong::empty);
+    }
+
+    /** The source's snapshot at an instant that has just been read. Empty while the source has none. */
+    public Optional<Long> snapshotAt(long instant) {
+        if (!followed()) {
+            return Optional.empty();
+        }
+        TableState state = table.known();
+        state.checkReadable(instant);
+        return Optional.ofNullable(state.snapshots().floorEntry(instant))
+                .map(entry -> entry.getValue().id())
+                .filter(id -> id != SourceSnapshot.NO_ID);
+    }
+
+    /** Empty while the sequencer does not answer. */
+    public Optional<Duration> lag() {
+        try {
+            return Optional.of(Duration.ofMillis(table.execute(new FollowCommand.MeasureLag())));
+        } catch (TidemarkException silent) {
+            return Optional.empty();
+        }
+    }
+
+    public Optional<Duration> lagIfSequencer() {
+        return table.succession().leadership().map(leader -> leader.follower().lag());
+    }
+
+    void explainLostFile(String location) {
+        if (followed() && Locations.isUri(location)) {
+            ask(new FollowCommand.ExplainLostFile(location));
+        }
+    }
+
+    private Optional<Long> lastInstant(Predicate<Snapshot> wanted) {
+        TableState state = table.fresh();
+        return state.snapshots().descendingMap().values().stream()
+                .filter(wanted)
+                .findFirst()
+                .map(snapshot ->
+                        Objects.requireNonNullElse(state.snapshots().higherKey(snapshot.instant()), state.instant() + 1)
+                                - 1);
+    }
+
+    private long ask(FollowCommand command) {
+        try {
+            return table.execute(command);
+        } catch (TidemarkException e) {
+            throw e.code() == ErrorCode.REFUSED ? ErrorCode.UNAVAILABLE.error(e.getMessage(), e) : e;
+        }
+    }
+}

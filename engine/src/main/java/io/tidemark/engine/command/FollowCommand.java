@@ -1,0 +1,66 @@
+package io.tidemark.engine.command;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.tidemark.engine.follow.Follower;
+import io.tidemark.timeline.change.FollowingBegun;
+import io.tidemark.timeline.state.SourceName;
+import java.time.Duration;
+
+/** The commands of a followed table. See {@link Follower#catchUp} for their errors. */
+@JsonSubTypes({
+    @JsonSubTypes.Type(FollowCommand.BeginFollowing.class),
+    @JsonSubTypes.Type(FollowCommand.CatchUp.class),
+    @JsonSubTypes.Type(FollowCommand.ExplainLostFile.class),
+    @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
+})
+public interface FollowCommand extends Command {
+    /** For a new table. Returns when it has the source's current snapshot. */
+    record BeginFollowing(SourceName source, String uuid) implements FollowCommand {
+        @Override
+        public long run(Leadership leader) {
+            leader.term().record(new FollowingBegun(source, uuid));
+            leader.follower().start();
+            leader.follower().catchUp(timeout().dividedBy(2));
+            return leader.term().state().instant();
+        }
+
+        @Override
+        public Duration timeout() {
+            return Duration.ofHours(12);
+        }
+    }
+
+    record CatchUp() implements FollowCommand {
+        @Override
+        public long run(Leadership leader) {
+            leader.follower().catchUp(Follower.PATIENCE);
+            return leader.term().state().instant();
+        }
+    }
+
+    record ExplainLostFile(String location) implements FollowCommand {
+        @Override
+        public long run(Leadership leader) {
+            leader.follower().expireIfRemoved(location);
+            return leader.term().state().instant();
+        }
+    }
+
+    /** Its reply is not an instant, but milliseconds. */
+    record MeasureLag() implements FollowCommand {
+        @Override
+        public long run(Leadership leader) {
+            return leader.follower().lag().toMillis();
+        }
+
+        @Override
+        public Duration timeout() {
+            return Duration.ofMillis(500);
+        }
+
+        @Override
+        public boolean repeatable() {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.schema.Column;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Finds the rows of some data files that delete files name, by position or by value. */
+final class DeleteMatcher {
+    private static final int PARALLEL_READS = 8;
+
+    /** Further equality deletes take another pass over the data files. A key takes about 150 bytes here. */
+    private static final double KEYS_PER_PASS = 1 << 20;
+
+    private final NodeContext node;
+    private final SourceReader source;
+    private final List<Target> targets;
+    private final List<DeletedRows> found;
+
+    DeleteMatcher(NodeContext node, SourceReader source, List<Target> targets) {
+        this.node = node;
+        this.source = source;
+        this.targets = targets;
+        this.found = Stream.generate(DeletedRows::new).limit(targets.size()).toList();
+    }
+
+    /** In the order of the targets. */
+    List<DeletedRows> match(List<Deletion> deletions) {
+        Map<List<Integer>, List<Deletion>> byColumns = deletions.stream()
+                .collect(Collectors.groupingBy(
+                        deletion -> deletion.file().equalityIds(), LinkedHashMap::new, Collectors.toList()));
+        byColumns.forEach((ids, group) -> {
+            if (ids.isEmpty()) {
+                matchPositions(group);
+            } else {
+                Groups.packed(group, deletion -> deletion.file().rows() / KEYS_PER_PASS)
+                        .forEach(pass -> matchKeys(source.columns(ids), pass));
+            }
+        });
+        return found;
+    }
+
+    private void matchPositions(List<Deletion> deletions) {
+        Map<String, List<Integer>> byLocation = IntStream.range(0, targets.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        i -> targets.get(i).file().source().location()));
+        for (List<Deletion> some : Groups.ofSize(deletions, PARALLEL_READS)) {
+            List<Map<String, RoaringBitmap>> read =
+                    node.scheduler().map(some, PARALLEL_READS, deletion -> source.positions(deletion.file()));
+            for (int i = 0; i < some.size(); i++) {
+                Deletion deletion = some.get(i);
+                read.get(i)
+                        .forEach((location, positions) -> byLocation.getOrDefault(location, List.of()).stream()
+                                .filter(target -> deletion.appliesTo(targets.get(target)))
+                                // As Iceberg's readers do, this ignores a position that the file does not have.
+                                .forEach(target -> found.get(target)
+                                        .of(deletion)
+                                        .or(positions.selectRange(
+                                                0, targets.get(target).file().rows()))));
+            }
+        }
+    }
+
+    private void matchKeys(List<Column> columns, List<Deletion> deletions) {
+        List<List<byte[]>> keys = node.scheduler()
+                .map(
+                        deletions,
+                        PARALLEL_READS,
+                        deletion -> ReadDeletedKeys.keysOf(deletion.file(), columns, node, source));
+        Map<ByteBuffer, List<Deletion>> byKey = new HashMap<>();
+        for (int i = 0; i < deletions.size(); i++) {
+            for (byte[] key : keys.get(i)) {
+                byKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new ArrayList<>(1))
+                        .add(deletions.get(i));
+            }
+        }
+        List<Integer> affected = IntStream.range(0, targets.size())
+                .filter(i -> deletions.stream().anyMatch(deletion -> deletion.appliesTo(targets.get(i))))
+                .boxed()
+                .toList();
+        node.scheduler().map(affected, PARALLEL_READS, i -> {
+            Target target = targets.get(i);
+            forEachKey(target, columns, (position, bytes, start, end) -> {
+                for (Deletion deletion : byKey.getOrDefault(ByteBuffer.wrap(bytes, start, end - start), List.of())) {
+                    if (deletion.appliesTo(target)) {
+                        found.get(i).of(deletion).add(position);
+                    }
+                }
+            });
+            return i;
+        });
+    }
+
+    private void forEachKey(Target target, List<Column> columns, Readers.KeyVisitor visitor) {
+        int[] suspects = target.suspects();
+        if (suspects == null) {
+            Readers.of(node).forEachKey(target.file(), columns, visitor);
+        } else if (suspects.length > 0) {
+            KeyEncoder encoder = new KeyEncoder(columns);
+            List<Object[]> rows = node.parquet().fetch(target.file().source(), columns, suspects);
+            for (int i = 0; i < suspects.length; i++) {
+                byte[] key = encoder.encode(rows.get(i));
+                visitor.visit(suspects[i], key, 0, key.length);
+            }
+        }
+    }
+}

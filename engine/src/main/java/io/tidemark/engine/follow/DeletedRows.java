@@ -1,0 +1,36 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.format.vector.DeletionVector;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The positions of one data file that a round's delete files name, step by step. */
+final class DeletedRows {
+    private final Map<Integer, RoaringBitmap> killed = new TreeMap<>();
+    private final Map<Integer, RoaringBitmap> released = new TreeMap<>();
+
+    synchronized RoaringBitmap of(Deletion deletion) {
+        return (deletion.role() == Deletion.Role.REMOVED ? released : killed)
+                .computeIfAbsent(deletion.step(), _ -> new RoaringBitmap());
+    }
+
+    /** Whether some step takes a row's delete away and brings no other. One that stays may still cover the row. */
+    boolean mayRevive() {
+        return released.entrySet().stream()
+                .anyMatch(step ->
+                        !killed.getOrDefault(step.getKey(), new RoaringBitmap()).contains(step.getValue()));
+    }
+
+    DeletionVector asVector(long firstInstant) {
+        DeletionVector all = DeletionVector.EMPTY;
+        for (Map.Entry<Integer, RoaringBitmap> step : killed.entrySet()) {
+            int[] positions = step.getValue().toArray();
+            long[] instants = new long[positions.length];
+            Arrays.fill(instants, firstInstant + step.getKey());
+            all = all.union(DeletionVector.of(positions, instants));
+        }
+        return all;
+    }
+}

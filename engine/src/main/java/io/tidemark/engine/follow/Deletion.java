@@ -1,0 +1,24 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.source.SourceFile;
+
+/** A delete file's part in one step of a round. */
+public record Deletion(SourceFile file, int step, Role role) {
+    public enum Role {
+        ADDED,
+        REMOVED,
+        /** See {@link Difference#standing}. */
+        STANDING
+    }
+
+    boolean appliesTo(Target target) {
+        boolean together = switch (role) {
+            case ADDED -> target.firstStep() <= step;
+            case REMOVED -> target.firstStep() < step;
+            case STANDING -> target.firstStep() == step;
+        };
+        return together
+                && step < target.endStep()
+                && file.appliesTo(target.file().source().location(), target.placement());
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.source.SourceFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * What a snapshot changed, in data files and delete files alike.
+ *
+ * @param standing delete files that were there before, and may apply to the added data files. A rewrite keeps the
+ *     sequence number at which it began, so the deletes since then apply to its output.
+ */
+public record Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing) {
+    int size() {
+        return added.size() + removed.size() + standing.size();
+    }
+
+    /** Each item of {@code taken} cancels one of {@code all}, since a table may list a file twice. */
+    static <A, B> List<A> minus(List<A> all, Function<A, ?> key, List<B> taken, Function<B, ?> takenKey) {
+        Map<Object, Integer> counts = new HashMap<>();
+        taken.forEach(item -> counts.merge(takenKey.apply(item), 1, Integer::sum));
+        List<A> left = new ArrayList<>();
+        for (A item : all) {
+            if (counts.merge(key.apply(item), -1, Integer::sum) < 0) {
+                left.add(item);
+            }
+        }
+        return left;
+    }
+
+    static <T> List<T> minus(List<T> all, List<T> taken, Function<T, ?> key) {
+        return minus(all, key, taken, key);
+    }
+}

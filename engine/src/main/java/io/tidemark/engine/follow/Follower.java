@@ -1,0 +1,226 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SharedRuns;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.build.Closing;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.FollowingTroubled;
+import io.tidemark.timeline.change.SchemaFollowed;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a followed table up with its source, by itself and whenever a read asks. It runs on the table's sequencer. */
+public final class Follower {
+    /** Counts the snapshots that were compared with the whole table, and not only with the one before. */
+    public static final String FULL_COMPARISONS = "tidemark.follow.full.comparisons";
+
+    /** How long a read waits. */
+    public static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
+    private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
+    private static final int ATTEMPTS = 3;
+
+    /** A snapshot that could not be followed. Trying again may mean reading all the manifests, so it is paced. */
+    private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
+
+    private final Term term;
+    private final Closing closing;
+    private final SharedRuns<SourceHead> runs;
+    private final AtomicBoolean started = new AtomicBoolean();
+    private @Nullable Mirror mirror;
+    private @Nullable Stuck stuck;
+    private volatile long caughtUpNanos;
+
+    public Follower(Term term, Closing closing) {
+        this.term = term;
+        this.closing = closing;
+        this.runs = new SharedRuns<>(term.scheduler(), this::run);
+        this.caughtUpNanos = term.scheduler().nanoTime();
+    }
+
+    /** Does nothing for a table of our own. */
+    public void start() {
+        if (term.state().following() != null && started.compareAndSet(false, true)) {
+            term.lostFiles().explainWith(this::expireIfRemoved);
+            term.lifetime()
+                    .repeatWhile(
+                            () -> !term.state().header().dropped(),
+                            "Following the source of table " + term.state().name(),
+                            POLL_INTERVAL,
+                            () -> term.scheduler().awaitDone(runs.next(), Duration.ofDays(1)));
+        }
+    }
+
+    /** How long ago the table was last known to have all of its source's commits. */
+    public Duration lag() {
+        return term.scheduler().since(caughtUpNanos);
+    }
+
+    /**
+     * Returns once the table has every commit that the source acknowledged before this call. Throws {@code not_ready} if
+     * the source holds something that cannot be honoured, and {@code refused} if it is away or time is up, since a
+     * command that is {@code unavailable} would be repeated and lose its reason.
+     */
+    public SourceHead catchUp(Duration patience) {
+        Scheduler scheduler = term.scheduler();
+        long startNanos = scheduler.nanoTime();
+        long workedNanos = startNanos;
+        CompletableFuture<SourceHead> run = runs.next();
+        while (!scheduler.awaitDone(run, POLL_INTERVAL) && term.lifetime().alive()) {
+            workedNanos = term.board().slots() > 0 ? scheduler.nanoTime() : workedNanos;
+            if (scheduler.since(startNanos).compareTo(patience) > 0
+                    || scheduler.since(workedNanos).compareTo(LONGEST_WAIT_FOR_A_WORKER) > 0) {
+                throw ErrorCode.REFUSED.error(behind(
+                        term.board().slots() == 0
+                                ? "no worker is running"
+                                : "it is " + lag().toSeconds()
+                                        + " s behind, and is still waiting for the catalog or reading what changed"));
+            }
+        }
+        // A deposed sequencer may agree with the source only because that has rolled back what its successor followed.
+        term.confirmedState();
+        return scheduler.await(run);
+    }
+
+    /**
+     * A data file could not be read. If the source has removed it by now, the instants that had it expire, and with them
+     * those of other snapshots that the source has expired, whose files would be missed next.
+     */
+    public void expireIfRemoved(String location) {
+        if (removalOf(location).isEmpty()) {
+            return;
+        }
+        SourceHead head = catchUp(PATIENCE);
+        long horizon = removalOf(location).orElse(DataFile.NOT_REMOVED);
+        if (horizon == DataFile.NOT_REMOVED) {
+            return;
+        }
+        TableState state = term.state();
+        for (Snapshot snapshot : state.snapshots().tailMap(horizon, true).values()) {
+            horizon = snapshot.instant();
+            if (snapshot.id() == head.current().id() || head.find(snapshot.id()).isPresent()) {
+                break;
+            }
+        }
+        long oldest = horizon;
+        List<Long> dead = state.files().byId().values().stream()
+                .filter(file -> file.removedAt() <= oldest)
+                .map(DataFile::id)
+                .toList();
+        term.record(new Cleaned(oldest, 0, dead, List.of()));
+    }
+
+    private OptionalLong removalOf(String location) {
+        return term.state()
+                .retainedFiles()
+                .filter(file -> file.source().location().equals(location))
+                .mapToLong(DataFile::removedAt)
+                .max();
+    }
+
+    private SourceHead run() {
+        long startNanos = term.scheduler().nanoTime();
+        try {
+            SourceHead head = reachCurrent();
+            caughtUpNanos = startNanos;
+            report(null);
+            return head;
+        } catch (TidemarkException e) {
+            if (!term.lifetime().alive()) {
+                throw Term.ended();
+            }
+            report(e.getMessage());
+            throw (Mirror.liesInSource(e) ? ErrorCode.NOT_READY : ErrorCode.REFUSED).error(behind(e.getMessage()), e);
+        } catch (RuntimeException bug) {
+            LOG.error("Following {} failed", following().source(), bug);
+            report(bug.toString());
+            throw bug;
+        }
+    }
+
+    /** The source's cleanup may take the files of what was its current snapshot, so a failure counts only if that stays. */
+    private SourceHead reachCurrent() {
+        SourceHead head = look();
+        if (stuck instanceof Stuck last) {
+            Duration pause = last.cost.plus(last.snapshotId == head.current().id() ? PAUSE_WHILE_STUCK : Duration.ZERO);
+            if (term.scheduler().since(last.sinceNanos).compareTo(pause) < 0) {
+                throw last.error;
+            }
+        }
+        stuck = null;
+        for (int attempt = 1; ; attempt++) {
+            long startNanos = term.scheduler().nanoTime();
+            try {
+                reach(head);
+                return head;
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                long tried = head.current().id();
+                head = look();
+                if (attempt == ATTEMPTS || (tried == head.current().id() && Mirror.liesInSource(e))) {
+                    stuck = new Stuck(
+                            tried,
+                            e,
+                            term.scheduler().nanoTime(),
+                            term.scheduler().since(startNanos));
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private SourceHead look() {
+        SourceHead head = term.node().sources().look(following().source());
+        following().checkSameSource(head.uuid());
+        return head;
+    }
+
+    private void reach(SourceHead head) {
+        if (!head.schema().equals(term.state().schema())) {
+            term.record(new SchemaFollowed(head.schema()));
+        }
+        if (mirror == null) {
+            mirror = new Mirror(term, closing::letFinish);
+        }
+        mirror.reach(head);
+    }
+
+    private void report(@Nullable String problem) {
+        if (!Objects.equals(problem, following().problem())) {
+            if (problem != null) {
+                LOG.warn(behind(problem));
+            }
+            term.record(new FollowingTroubled(problem));
+        }
+    }
+
+    private String behind(String why) {
+        return "Table '" + term.state().name() + "' cannot catch up with "
+                + following().source() + ": " + why;
+    }
+
+    private Following following() {
+        return Objects.requireNonNull(term.state().following());
+    }
+}

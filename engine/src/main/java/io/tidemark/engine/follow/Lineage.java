@@ -1,0 +1,33 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Which snapshots lie between the last one followed and the source's current one. */
+final class Lineage {
+    private Lineage() {}
+
+    /** Oldest first. After a rollback they begin with its target. Empty if the source's history no longer reaches back. */
+    static List<SourceSnapshot> since(SourceSnapshot position, SourceHead head) {
+        List<SourceSnapshot> newestFirst = new ArrayList<>();
+        for (Optional<SourceSnapshot> next = Optional.of(head.current());
+                next.isPresent();
+                next = head.find(next.get().parentId())) {
+            newestFirst.add(next.get());
+            if (next.get().parentId() == position.id()) {
+                return newestFirst.reversed();
+            }
+        }
+        // Writers' clocks choose only which snapshots get an instant, never what an instant holds.
+        for (int i = 0; i < newestFirst.size(); i++) {
+            SourceSnapshot ancestor = newestFirst.get(i);
+            if (ancestor.timeMillis() <= position.timeMillis() || ancestor.parentId() == SourceSnapshot.NO_ID) {
+                return newestFirst.subList(0, i + 1).reversed();
+            }
+        }
+        return List.of();
+    }
+}

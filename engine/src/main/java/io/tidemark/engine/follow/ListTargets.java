@@ -1,0 +1,30 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceReader;
+import java.util.List;
+
+/** Finds the data files that position deletes name, where their manifest does not say. */
+public record ListTargets(String layout, List<SourceFile> deletes) implements SourceTask<ListTargets.Locations> {
+    private static final int PARALLEL_READS = 8;
+
+    /** In the order of the delete files. */
+    public record Locations(List<List<String>> list) {}
+
+    @Override
+    public Locations run(NodeContext node, SourceReader source) {
+        return new Locations(node.scheduler()
+                .map(
+                        deletes,
+                        PARALLEL_READS,
+                        file -> source.positions(file).keySet().stream()
+                                .sorted()
+                                .toList()));
+    }
+
+    @Override
+    public Class<Locations> resultType() {
+        return Locations.class;
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.TableState;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.pcollections.TreePSet;
+
+/** The data files of one snapshot, found as delete files name them. Immutable. The sequencer derives it from its state. */
+record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
+    record Entry(long id, String location, Placement placement) {
+        SourceFile.Key key() {
+            return new SourceFile.Key(location, null, placement);
+        }
+    }
+
+    private static final LiveFiles EMPTY = new LiveFiles(
+            TreePSet.empty(Comparator.comparing(Entry::location).thenComparingLong(Entry::id)),
+            TreePSet.empty(Comparator.comparing((Entry entry) -> entry.placement.partition())
+                    .thenComparingLong(entry -> entry.placement.sequence())
+                    .thenComparingLong(Entry::id)));
+
+    static LiveFiles of(TableState state) {
+        LiveFiles live = EMPTY;
+        for (Map.Entry<Long, Placement> placement :
+                Objects.requireNonNull(state.following()).placements().entrySet()) {
+            DataFile file = Objects.requireNonNull(state.file(placement.getKey()));
+            live = live.plus(new Entry(file.id(), file.source().location(), placement.getValue()));
+        }
+        return live;
+    }
+
+    LiveFiles plus(Entry entry) {
+        return new LiveFiles(byLocation.plus(entry), byPartition.plus(entry));
+    }
+
+    LiveFiles minus(Entry entry) {
+        return new LiveFiles(byLocation.minus(entry), byPartition.minus(entry));
+    }
+
+    Stream<Entry> at(String location) {
+        return from(byLocation, new Entry(-1, location, new Placement(0, "")))
+                .takeWhile(entry -> entry.location.equals(location));
+    }
+
+    /** The files that these equality deletes apply to. */
+    Stream<Entry> olderThan(SourceFile deletes) {
+        Predicate<Entry> applies = entry -> deletes.appliesTo(entry.location, entry.placement);
+        return deletes.deletesEverywhere()
+                ? byPartition.stream().filter(applies)
+                : from(
+                                byPartition,
+                                new Entry(
+                                        -1,
+                                        "",
+                                        new Placement(
+                                                Long.MIN_VALUE,
+                                                deletes.placement().partition())))
+                        .takeWhile(applies);
+    }
+
+    private static Stream<Entry> from(TreePSet<Entry> entries, Entry start) {
+        return Stream.iterate(entries.ceiling(start), Objects::nonNull, entries::higher);
+    }
+}

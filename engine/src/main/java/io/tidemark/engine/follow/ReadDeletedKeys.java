@@ -1,0 +1,43 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads what equality deletes hold in an index's columns, as the keys of that index. */
+public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Column> columns)
+        implements SourceTask<ReadDeletedKeys.Keys> {
+    private static final int PARALLEL_READS = 8;
+
+    public record Keys(List<byte[]> list) {}
+
+    @Override
+    public Keys run(NodeContext node, SourceReader source) {
+        return new Keys(
+                node.scheduler().map(deletes, PARALLEL_READS, file -> keysOf(file, columns, node, source)).stream()
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    @Override
+    public Class<Keys> resultType() {
+        return Keys.class;
+    }
+
+    static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source) {
+        List<byte[]> keys = new ArrayList<>();
+        node.parquet()
+                .open(source.inspect(deletes, new Schema(columns, List.of())))
+                .readKeys(columns, batch -> {
+                    for (int i = 0; i < batch.count(); i++) {
+                        keys.add(Arrays.copyOfRange(batch.bytes(), batch.offsets()[i], batch.offsets()[i + 1]));
+                    }
+                });
+        return keys;
+    }
+}

@@ -1,0 +1,129 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Some consecutive snapshots on their way into one record: which file gets which id, and what lives after each. */
+final class Round {
+
+    private record Newcomer(DataFile file, Placement placement, int step) {}
+
+    private final TableState before;
+    private final List<SnapshotsFollowed.Step> steps = new ArrayList<>();
+    private final List<LiveFiles> liveAfter = new ArrayList<>();
+    private final List<Deletion> deletions = new ArrayList<>();
+    private final NavigableMap<Long, Newcomer> newcomers = new TreeMap<>();
+    private final Map<Long, Integer> removedIn = new HashMap<>();
+    private LiveFiles live;
+
+    Round(TableState before, LiveFiles live) {
+        this.before = before;
+        this.live = live;
+    }
+
+    /** @param footers of the added data files */
+    void addStep(
+            SourceSnapshot snapshot,
+            long sinceMillis,
+            Difference difference,
+            Function<SourceFile, ParquetSource> footers) {
+        steps.add(new SnapshotsFollowed.Step(snapshot, sinceMillis, new ArrayList<>(), new ArrayList<>()));
+        for (SourceFile file : difference.removed()) {
+            if (file.holdsRows()) {
+                remove(live.at(file.location())
+                        .filter(entry -> entry.placement().equals(file.placement()))
+                        .findFirst()
+                        .orElseThrow(() -> ErrorCode.INVALID.error(
+                                "The source has removed " + file.location() + ", which it did not have")));
+            } else {
+                deletions.add(new Deletion(file, lastStep(), Deletion.Role.REMOVED));
+            }
+        }
+        for (SourceFile file : difference.added()) {
+            if (file.holdsRows()) {
+                add(footers.apply(file), file.placement());
+            } else {
+                deletions.add(new Deletion(file, lastStep(), Deletion.Role.ADDED));
+            }
+        }
+        difference.standing().forEach(file -> deletions.add(new Deletion(file, lastStep(), Deletion.Role.STANDING)));
+        liveAfter.add(live);
+    }
+
+    /** Removes a file in the last step and adds it again, with no dead rows. Returns its new id. */
+    long renew(long id) {
+        Target old = target(id, null);
+        remove(new LiveFiles.Entry(id, old.file().source().location(), old.placement()));
+        return add(old.file().source(), old.placement());
+    }
+
+    SnapshotsFollowed change(SnapshotsFollowed.@Nullable Vectors vectors) {
+        return new SnapshotsFollowed(SnapshotsFollowed.basisOf(before), steps, vectors);
+    }
+
+    TableState before() {
+        return before;
+    }
+
+    LiveFiles live() {
+        return live;
+    }
+
+    LiveFiles liveAfter(int step) {
+        return liveAfter.get(step);
+    }
+
+    List<Deletion> deletions() {
+        return deletions;
+    }
+
+    Set<Long> addedIds() {
+        return newcomers.keySet();
+    }
+
+    Target target(long id, int @Nullable [] suspects) {
+        int endStep = removedIn.getOrDefault(id, steps.size());
+        if (newcomers.get(id) instanceof Newcomer added) {
+            return new Target(added.file, added.placement, added.step, endStep, suspects);
+        }
+        Placement placement =
+                Objects.requireNonNull(before.following()).placements().get(id);
+        return new Target(
+                Objects.requireNonNull(before.file(id)), Objects.requireNonNull(placement), -1, endStep, suspects);
+    }
+
+    private long add(ParquetSource source, Placement placement) {
+        long id = before.files().nextId() + newcomers.size();
+        newcomers.put(
+                id, new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), placement, lastStep()));
+        steps.getLast().added().add(new SnapshotsFollowed.Added(source, placement));
+        live = live.plus(new LiveFiles.Entry(id, source.location(), placement));
+        return id;
+    }
+
+    private void remove(LiveFiles.Entry entry) {
+        removedIn.put(entry.id(), lastStep());
+        steps.getLast().removed().add(entry.id());
+        live = live.minus(entry);
+    }
+
+    private int lastStep() {
+        return steps.size() - 1;
+    }
+}

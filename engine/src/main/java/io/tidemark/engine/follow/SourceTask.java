@@ -1,0 +1,33 @@
+package io.tidemark.engine.follow;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.engine.task.Task;
+
+/** Work on a source's manifests or files. */
+@JsonSubTypes({
+    @JsonSubTypes.Type(CompareSnapshots.class),
+    @JsonSubTypes.Type(ListManifests.class),
+    @JsonSubTypes.Type(ReadManifests.class),
+    @JsonSubTypes.Type(InspectFiles.class),
+    @JsonSubTypes.Type(ListTargets.class),
+    @JsonSubTypes.Type(ReadDeletedKeys.class),
+    @JsonSubTypes.Type(FindDeaths.class)
+})
+public interface SourceTask<R> extends Task<R> {
+    /** See {@link SourceHead#layout}. */
+    String layout();
+
+    R run(NodeContext node, SourceReader source);
+
+    @Override
+    default R run(NodeContext node) {
+        return run(node, node.sources().reader(layout(), node.store(), node.parquet()));
+    }
+
+    /** Small reads mostly wait, unless the store is a folder. */
+    static int parallelReads(NodeContext node) {
+        return node.store().isNear() ? 4 : 64;
+    }
+}

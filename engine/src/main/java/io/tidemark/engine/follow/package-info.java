@@ -1,0 +1,2 @@
+/** Mirrors an Iceberg table that stays in its own catalog: each of its snapshots becomes an instant. */
+package io.tidemark.engine.follow;

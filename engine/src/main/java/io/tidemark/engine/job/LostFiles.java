@@ -1,0 +1,40 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a followed table explain why a task could not read a file, before the task's job takes that for damage. */
+public final class LostFiles {
+    private volatile @Nullable Consumer<String> explainer;
+
+    /** The explainer returns once the state no longer retains a file that its owner has rightly deleted. */
+    public void explainWith(Consumer<String> follower) {
+        explainer = follower;
+    }
+
+    /** The same outcome, but damage only once it has been explained, and {@code unavailable} if it cannot be yet. */
+    <R> CompletableFuture<R> explained(CompletableFuture<R> outcome, Scheduler scheduler) {
+        Consumer<String> follower = explainer;
+        return follower == null
+                ? outcome
+                : outcome.exceptionallyCompose(failure -> {
+                    if (!(failure.getCause() instanceof DamagedObjectException damage)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return scheduler.<R>fork(() -> {
+                        try {
+                            follower.accept(damage.location());
+                        } catch (TidemarkException unknown) {
+                            throw ErrorCode.UNAVAILABLE.error(
+                                    damage.getMessage() + ". " + unknown.getMessage(), unknown);
+                        }
+                        throw damage;
+                    });
+                });
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.engine.source;
+
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.Placement;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of a source's manifest.
+ *
+ * @param partitionValues by column id, as text: the values of its identity partitions
+ * @param deletes null for a data file
+ */
+public record SourceFile(
+        String location,
+        long size,
+        long rows,
+        Placement placement,
+        Map<Integer, String> partitionValues,
+        @Nullable Deletes deletes) {
+    /**
+     * @param equalityIds the columns that name the deleted rows; none if positions do
+     * @param everywhere equality deletes that apply in all partitions
+     * @param referenced the one data file that position deletes are for, if the manifest says so
+     * @param blob where a deletion vector lies in its file
+     */
+    public record Deletes(
+            List<Integer> equalityIds,
+            boolean everywhere,
+            @Nullable String referenced,
+            @Nullable Slice blob) {}
+
+    /** The same for two entries of one file, however each manifest spells the rest. */
+    public record Key(String location, @Nullable Slice blob, Placement placement) {}
+
+    public Key key() {
+        return new Key(location, deletes == null ? null : deletes.blob, placement);
+    }
+
+    public boolean holdsRows() {
+        return deletes == null;
+    }
+
+    public List<Integer> equalityIds() {
+        return deletes == null ? List.of() : deletes.equalityIds;
+    }
+
+    public boolean deletesByPosition() {
+        return deletes != null && deletes.equalityIds.isEmpty();
+    }
+
+    public boolean deletesEverywhere() {
+        return deletes != null && deletes.everywhere;
+    }
+
+    public @Nullable String referenced() {
+        return deletes == null ? null : deletes.referenced;
+    }
+
+    /** Iceberg's rule for whether these deletes apply to a data file. */
+    public boolean appliesTo(String dataLocation, Placement data) {
+        boolean samePartition = placement.partition().equals(data.partition());
+        if (!deletesByPosition()) {
+            return data.sequence() < placement.sequence() && (samePartition || deletesEverywhere());
+        }
+        return data.sequence() <= placement.sequence()
+                && (referenced() == null ? samePartition : dataLocation.equals(referenced()));
+    }
+}

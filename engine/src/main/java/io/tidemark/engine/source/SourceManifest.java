@@ -1,0 +1,19 @@
+package io.tidemark.engine.source;
+
+import io.tidemark.core.Origin;
+
+/**
+ * An immutable list of data files, or of delete files.
+ *
+ * @param sequence none of its files has a higher one
+ * @param files about how many it lists
+ */
+public record SourceManifest(
+        String path, long sequence, boolean deletes, int files, int specId, long snapshotId, long size) {
+    /** Its entries may inherit their sequence number, so the path alone does not say what it holds. */
+    public record Key(String path, long sequence) implements Origin {}
+
+    public Key key() {
+        return new Key(path, sequence);
+    }
+}

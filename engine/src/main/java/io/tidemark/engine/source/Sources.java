@@ -1,0 +1,35 @@
+package io.tidemark.engine.source;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.SourceName;
+
+/** The catalogs that a node was started with, and the means to read their tables. It never writes to them. */
+public interface Sources {
+    Sources NONE = new Sources() {
+        @Override
+        public SourceHead look(SourceName name) {
+            throw unable();
+        }
+
+        @Override
+        public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
+            throw unable();
+        }
+
+        private TidemarkException unable() {
+            return ErrorCode.UNAVAILABLE.error("This node cannot read Iceberg tables");
+        }
+    };
+
+    /**
+     * Sees every commit that the catalog acknowledged before this call. Throws {@code unavailable} if the catalog is
+     * away, {@code not_found} if it has no such table, and {@code invalid} if the table cannot be followed.
+     */
+    SourceHead look(SourceName name);
+
+    /** Needs no catalog. The layout is that of a {@link SourceHead}. */
+    SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet);
+}

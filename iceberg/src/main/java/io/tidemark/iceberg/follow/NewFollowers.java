@@ -1,0 +1,39 @@
+package io.tidemark.iceberg.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.Vacancy;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+
+/** Makes a table that follows an Iceberg table. It gets its name only once it has the source's current snapshot. */
+public record NewFollowers(NodeContext context, Server server) {
+    public TableState create(String table, SourceName source, Retention retention, Caller caller) {
+        Names.check("table", table);
+        if (!source.table().matches("[^./]+(\\.[^./]+)+")) {
+            throw ErrorCode.INVALID.error("Invalid source '" + source.table() + "': write it as namespace.name");
+        }
+        Vacancy vacancy = server.vacancy(table, caller);
+        try {
+            SourceHead head = context.sources().look(source);
+            TableHeader header =
+                    new TableHeader(context.scheduler().uniqueName(), table, head.schema(), retention, false);
+            return server.createTable(vacancy, header, List.of(new FollowCommand.BeginFollowing(source, head.uuid())));
+        } catch (TidemarkException e) {
+            throw switch (e.code()) {
+                case NOT_READY, DAMAGED -> ErrorCode.INVALID.error(e.getMessage(), e);
+                case REFUSED -> ErrorCode.UNAVAILABLE.error(e.getMessage(), e);
+                default -> e;
+            };
+        }
+    }
+}

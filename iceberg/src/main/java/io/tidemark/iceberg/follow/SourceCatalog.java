@@ -1,0 +1,153 @@
+package io.tidemark.iceberg.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.iceberg.metadata.StoreFileIO;
+import io.tidemark.store.Locations;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.RESTUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One catalog's client. It connects on first use, so a node starts while the catalog is away. */
+final class SourceCatalog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceCatalog.class);
+
+    /** Reads wait for a look, and the next one comes soon. */
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "rest.client.max-retries", "1",
+            "rest.client.connection-timeout-ms", "3000",
+            "rest.client.socket-timeout-ms", "8000");
+
+    /** A JDBC client would otherwise create or alter its tables. */
+    private static final Map<String, String> READ_ONLY =
+            Map.of("jdbc.init-catalog-tables", "false", "jdbc.schema-version", "V0");
+
+    private record Client(Catalog catalog, AutoCloseable closer, Map<String, TableOperations> loaded) {}
+
+    private final String name;
+    private final Map<String, String> properties = new HashMap<>(DEFAULTS);
+    private final StoreFileIO io;
+    private final AtomicReference<@Nullable Client> client = new AtomicReference<>();
+
+    SourceCatalog(String name, Map<String, String> given, Map<String, String> fileIo, StoreFileIO io) {
+        this.name = given.getOrDefault("name", name);
+        this.io = io;
+        properties.putAll(given);
+        properties.putAll(READ_ONLY);
+        properties.putAll(fileIo);
+    }
+
+    /** The same object as last time if the catalog shows that nothing has changed. */
+    TableMetadata load(String table) {
+        if (isOfType(CatalogUtil.ICEBERG_CATALOG_TYPE_HADOOP, CatalogUtil.ICEBERG_CATALOG_HADOOP)) {
+            // Iceberg's client for these needs all of Hadoop, and its file systems would bypass the allowed places.
+            return io.currentMetadata(
+                    Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
+                            + table.replace('.', '/'));
+        }
+        Client connected = connect();
+        if (connected.loaded.remove(table) instanceof TableOperations known) {
+            TableMetadata refreshed = known.refresh();
+            connected.loaded.put(table, known);
+            return refreshed;
+        }
+        TableOperations operations =
+                connected.catalog.loadTable(TableIdentifier.parse(table)) instanceof HasTableOperations loaded
+                        ? loaded.operations()
+                        : null;
+        if (operations == null) {
+            throw ErrorCode.INVALID.error("Cannot follow " + table + ": it is not a table of data");
+        }
+        // Only a load tells a REST catalog which version the client has, so that it need not send that again.
+        if (!isRest()) {
+            connected.loaded.put(table, operations);
+        }
+        return operations.current();
+    }
+
+    /** The next load connects again. */
+    @Override
+    public void close() {
+        close(client.getAndSet(null));
+    }
+
+    private void close(@Nullable Client old) {
+        try {
+            if (old != null) {
+                old.closer.close();
+            }
+        } catch (Exception e) {
+            LOG.debug("Cannot close the client of catalog {}", name, e);
+        }
+    }
+
+    private Client connect() {
+        if (client.get() instanceof Client connected) {
+            return connected;
+        }
+        Client made = isRest() ? rest() : byClassName();
+        if (client.compareAndExchange(null, made) instanceof Client earlier) {
+            close(made);
+            return earlier;
+        }
+        return made;
+    }
+
+    /** A REST catalog may tell its clients which file access to load, so this one is given ours outright. */
+    private Client rest() {
+        RESTSessionCatalog catalog = new RESTSessionCatalog(
+                config -> HTTPClient.builder(config)
+                        .uri(config.get(CatalogProperties.URI))
+                        .withHeaders(RESTUtil.configHeaders(config))
+                        .build(),
+                (_, _) -> io);
+        Client made = new Client(
+                catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog, new ConcurrentHashMap<>());
+        try {
+            catalog.initialize(name, properties);
+            return made;
+        } catch (RuntimeException e) {
+            close(made);
+            throw e;
+        }
+    }
+
+    private Client byClassName() {
+        try {
+            Catalog catalog = CatalogUtil.buildIcebergCatalog(name, properties, null);
+            return new Client(
+                    catalog,
+                    catalog instanceof AutoCloseable closeable ? closeable : () -> {},
+                    new ConcurrentHashMap<>());
+        } catch (IllegalArgumentException | UnsupportedOperationException | LinkageError e) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot load the client of catalog '" + name
+                            + "'. Check its properties, and put the jars of a catalog other than rest, jdbc or hadoop on TIDEMARK_CLASSPATH. "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    private boolean isRest() {
+        return isOfType(CatalogUtil.ICEBERG_CATALOG_TYPE_REST, CatalogUtil.ICEBERG_CATALOG_REST);
+    }
+
+    private boolean isOfType(String type, String className) {
+        return type.equalsIgnoreCase(properties.get(CatalogUtil.ICEBERG_CATALOG_TYPE))
+                || className.equals(properties.get(CatalogProperties.CATALOG_IMPL));
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.iceberg.follow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What it takes to read any manifest or file of a source.
+ *
+ * @param everyColumn those of all its schemas, named by their ids. Old partitions and deletes may use dropped ones.
+ * @param mapping for files with no field ids
+ */
+record SourceLayout(
+        org.apache.iceberg.Schema everyColumn,
+        Map<Integer, PartitionSpec> specs,
+        @Nullable MappedFields mapping) {
+    static String describe(TableMetadata metadata) {
+        Map<Integer, NestedField> latest = new TreeMap<>();
+        Stream.concat(Stream.of(metadata.schema()), metadata.schemas().reversed().stream())
+                .flatMap(schema -> schema.columns().stream())
+                .forEach(field -> latest.putIfAbsent(
+                        field.fieldId(), NestedField.optional(field.fieldId(), "#" + field.fieldId(), field.type())));
+        ObjectNode layout = Json.object()
+                .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
+                .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
+        ArrayNode specs = layout.putArray("specs");
+        metadata.specs().forEach(spec -> specs.add(PartitionSpecParser.toJson(spec)));
+        return layout.toString();
+    }
+
+    static SourceLayout parse(String described) {
+        JsonNode layout = Json.parse(described);
+        return Json.read("partitioning or name mapping of the source", () -> {
+            org.apache.iceberg.Schema schema =
+                    SchemaParser.fromJson(layout.path("schema").asText());
+            return new SourceLayout(
+                    schema,
+                    layout.path("specs")
+                            .valueStream()
+                            .map(spec -> PartitionSpecParser.fromJson(Json.parse(spec.asText()))
+                                    .bind(schema))
+                            .collect(Collectors.toMap(PartitionSpec::specId, Function.identity())),
+                    layout.hasNonNull("mapping")
+                            ? NameMappingParser.fromJson(layout.path("mapping").asText())
+                                    .asMappedFields()
+                            : null);
+        });
+    }
+
+    /** Leaves out what only concerns writers: which fields are required, and their defaults for new rows. */
+    static List<Column> optionalColumns(org.apache.iceberg.Schema schema) {
+        ObjectNode json = (ObjectNode) Json.parse(SchemaParser.toJson(schema));
+        json.remove("identifier-field-ids");
+        json.findParents("write-default").forEach(field -> ((ObjectNode) field).remove("write-default"));
+        for (String flag : List.of("required", "element-required", "value-required")) {
+            json.findParents(flag).forEach(field -> ((ObjectNode) field).put(flag, false));
+        }
+        return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
+    }
+
+    Column flatColumn(int id) {
+        NestedField field = everyColumn.asStruct().field(id);
+        if (field == null || field.type().isNestedType()) {
+            throw ErrorCode.INVALID.error("Cannot apply equality deletes on field " + id
+                    + ": it is nested, or in no schema of the source. Rewrite the data files that they apply to.");
+        }
+        return IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field)).getFirst();
+    }
+}

@@ -1,0 +1,264 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.And;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Or;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A followed table for Iceberg clients. They get the source's own metadata, and a plan is Iceberg's own, less the files in
+ * which an index finds no match.
+ */
+public final class FollowedTable {
+    /** Each page plans again, so they are large. */
+    private static final int FILES_PER_PAGE = 20_000;
+
+    private final Server server;
+    private final IcebergSources sources;
+    private final TableState state;
+    private final TableMetadata metadata;
+
+    private FollowedTable(Server server, IcebergSources sources, TableState state, Following following) {
+        this.server = server;
+        this.sources = sources;
+        this.state = state;
+        this.metadata = sources.metadata(following.source());
+        following.checkSameSource(Objects.requireNonNullElse(metadata.uuid(), ""));
+    }
+
+    /** Empty for a table of our own. It takes no request to the store to find that out. */
+    public static Optional<FollowedTable> open(NodeContext context, Server server, String name) {
+        if (!(context.sources() instanceof IcebergSources sources) || !server.follows(name)) {
+            return Optional.empty();
+        }
+        TableState state = server.table(name);
+        return Optional.ofNullable(state.following())
+                .map(following -> new FollowedTable(server, sources, state, following));
+    }
+
+    /** As {@code invalid}, because a client repeats a commit that was {@code refused}. */
+    public static void refuseWrite(Server server, String name) {
+        try {
+            if (server.follows(name)) {
+                Following.refuseWrite(server.table(name));
+            }
+        } catch (TidemarkException e) {
+            throw e.code() == ErrorCode.REFUSED ? ErrorCode.INVALID.error(e.getMessage(), e) : e;
+        }
+    }
+
+    public JsonNode metadata() {
+        return Json.parse(TableMetadataParser.toJson(metadata));
+    }
+
+    public @Nullable String metadataLocation() {
+        return metadata.metadataFileLocation();
+    }
+
+    public ObjectNode plan(JsonNode request, Dialect dialect, String planId) {
+        if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
+            throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
+        }
+        ObjectNode reply = Json.object().put("status", "completed").put("plan-id", planId);
+        reply.putArray("file-scan-tasks");
+        ObjectNode pinned = request.isObject() ? request.deepCopy() : Json.object();
+        if (!request.hasNonNull("snapshot-id")) {
+            if (metadata.currentSnapshot() == null) {
+                return reply;
+            }
+            pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId());
+        }
+        List<FileScanTask> tasks = tasks(pinned);
+        int pages = Math.max(1, Math.ceilDiv(tasks.size(), FILES_PER_PAGE));
+        for (int page = 1; page < pages; page++) {
+            reply.withArray("plan-tasks")
+                    .add(pinned.put("table", state.id())
+                            .put("page", page)
+                            .put("pages", pages)
+                            .toString());
+        }
+        return reply.setAll(page(tasks, 0, pages, pinned, dialect));
+    }
+
+    public ObjectNode fetch(JsonNode request, Dialect dialect) {
+        JsonNode token = Json.parse(request.path("plan-task").asText());
+        if (!token.path("table").asText().equals(state.id())
+                || token.path("pages").asInt() < 1) {
+            throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
+        }
+        return page(
+                tasks(token), token.path("page").asInt(), token.path("pages").asInt(), token, dialect);
+    }
+
+    /** A file's page depends on its path alone, since an index may become ready between two pages. */
+    private ObjectNode page(List<FileScanTask> tasks, int number, int pages, JsonNode request, Dialect dialect) {
+        ObjectNode page = Json.object();
+        ArrayNode described = page.putArray("file-scan-tasks");
+        Map<String, Integer> deleteNumbers = new HashMap<>();
+        for (FileScanTask task : tasks) {
+            if (Math.floorMod(task.file().location().hashCode(), pages) != number) {
+                continue;
+            }
+            ObjectNode one = described.addObject();
+            one.set(
+                    "data-file",
+                    dialect.toJson(task.file(), metadata.spec(task.file().specId())));
+            one.set("residual-filter", filterOf(request));
+            for (DeleteFile deletes : task.deletes()) {
+                one.withArray("delete-file-references")
+                        .add(deleteNumbers.computeIfAbsent(deletes.location() + "@" + deletes.contentOffset(), _ -> {
+                            return page.withArray("delete-files")
+                                            .add(dialect.toJson(
+                                                    deletes.copyWithoutStats(), metadata.spec(deletes.specId())))
+                                            .size()
+                                    - 1;
+                        }));
+            }
+        }
+        return page;
+    }
+
+    private List<FileScanTask> tasks(JsonNode request) {
+        long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
+        if (metadata.snapshot(snapshotId) == null) {
+            throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
+                    + "': it has expired or never existed");
+        }
+        boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
+        Expression filter =
+                Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
+        TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
+                .caseSensitive(caseSensitive);
+        Predicate<String> mayMatch = matchingFiles(snapshotId, scan.schema(), filter, caseSensitive);
+        return Json.read("plan request", () -> {
+            TableScan filtered = scan.filter(forPruning(filter, scan.schema(), caseSensitive));
+            if (request.hasNonNull("stats-fields")) {
+                filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
+            }
+            List<FileScanTask> tasks = new ArrayList<>();
+            try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
+                CloseableIterable.filter(
+                                planned, task -> mayMatch.test(task.file().location()))
+                        .forEach(tasks::add);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return tasks;
+        });
+    }
+
+    /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
+    private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
+        TableMetadata seen = itsOwnSchema
+                ? metadata
+                : TableMetadata.buildFrom(metadata)
+                        .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
+                        .discardChanges()
+                        .build();
+        TableScan scan =
+                new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
+        return itsOwnSchema ? scan.useSnapshot(snapshotId) : scan;
+    }
+
+    /** With no index, or no instant for the snapshot, the plan is still the source's own. */
+    private Predicate<String> matchingFiles(
+            long snapshotId, org.apache.iceberg.Schema names, Expression filter, boolean caseSensitive) {
+        if (filter.op() == Expression.Operation.TRUE
+                || state.indexes().values().stream().noneMatch(Index::ready)) {
+            return _ -> true;
+        }
+        try {
+            long at = server.source(state).instantOf(snapshotId);
+            TableState now = server.table(state.name());
+            CatalogTable table = new CatalogTable(
+                    now, server.reader(state), new IcebergView(indexedAs(names, now), Map.of()), now.snapshots());
+            Optional<Set<String>> locations = new FileSelector(table, at, caseSensitive)
+                    .select(filter)
+                    .filter(_ -> now.id().equals(state.id()))
+                    .map(ids -> ids.stream()
+                            .map(id -> Objects.requireNonNull(now.file(id))
+                                    .source()
+                                    .location())
+                            .collect(Collectors.toSet()));
+            return path ->
+                    locations.isEmpty() || locations.get().contains(sources.io().locate(path));
+        } catch (TidemarkException unusable) {
+            return _ -> true;
+        }
+    }
+
+    /** The indexed columns, under the names that a filter has for them, unless their values were of another kind then. */
+    private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
+        List<Column> columns = state.indexes().values().stream()
+                .filter(Index::ready)
+                .flatMap(index -> index.spec().columns().stream())
+                .distinct()
+                .flatMap(indexed -> Stream.ofNullable(names.asStruct().field(indexed.id()))
+                        .map(field -> NestedField.optional(field.fieldId(), field.name(), field.type()))
+                        .map(field -> Following.indexed(IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
+                                .getFirst()))
+                        .filter(column -> column.type().equals(indexed.type())))
+                .toList();
+        return new Schema(columns, List.of());
+    }
+
+    private static Expression forPruning(Expression filter, org.apache.iceberg.Schema schema, boolean caseSensitive) {
+        return switch (filter) {
+            case And and ->
+                Expressions.and(
+                        forPruning(and.left(), schema, caseSensitive), forPruning(and.right(), schema, caseSensitive));
+            case Or or ->
+                Expressions.or(
+                        forPruning(or.left(), schema, caseSensitive), forPruning(or.right(), schema, caseSensitive));
+            case UnboundPredicate<?> predicate -> ColumnFilter.trusted(predicate, schema, caseSensitive);
+            default -> filter;
+        };
+    }
+
+    private static JsonNode filterOf(JsonNode request) {
+        return request.hasNonNull("filter") ? request.get("filter") : BooleanNode.TRUE;
+    }
+}

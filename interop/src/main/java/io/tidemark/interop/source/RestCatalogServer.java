@@ -1,0 +1,181 @@
+package io.tidemark.interop.source;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.rest.CatalogHandlers;
+import org.apache.iceberg.rest.RESTSerializers;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+
+/** Iceberg's own REST handlers on a loopback port, in front of a catalog in SQLite. It has one namespace, {@code db}. */
+public final class RestCatalogServer implements AutoCloseable {
+    private static final Namespace NAMESPACE = Namespace.of("db");
+    private static final Pattern TABLE = Pattern.compile("/v1/namespaces/db/tables/([^/]+)");
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
+            .setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    static {
+        RESTSerializers.registerAll(JSON);
+        // Otherwise each reply waits 40 ms for the acknowledgement of its headers.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
+    private final Map<String, String> jdbcProperties;
+    private final JdbcCatalog catalog = new JdbcCatalog();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final HttpServer http;
+    private final AtomicLong requestsOfFollowers = new AtomicLong();
+    private volatile boolean awayForFollowers;
+
+    /** The catalog's own files go into the folder, and the tables' data and manifests into the warehouse. */
+    public RestCatalogServer(Path folder, String warehouse) throws IOException {
+        jdbcProperties = Map.of(
+                "type",
+                "jdbc",
+                "uri",
+                "jdbc:sqlite:" + Files.createDirectories(folder).resolve("catalog.db")
+                        + "?busy_timeout=20000&journal_mode=WAL&synchronous=OFF",
+                "warehouse",
+                warehouse,
+                "jdbc.schema-version",
+                "V1",
+                "io-impl",
+                MetadataIO.class.getName(),
+                MetadataIO.FOLDER,
+                folder.toString());
+        catalog.initialize("lake", jdbcProperties);
+        catalog.createNamespace(NAMESPACE);
+        http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        http.createContext("/", this::handle);
+        http.setExecutor(threads);
+        http.start();
+    }
+
+    public String uri() {
+        return "http://127.0.0.1:" + http.getAddress().getPort();
+    }
+
+    /** Writes a file for {@code --catalog}. The header lets this server tell followers from writers. */
+    public Path restProperties(Path file) throws IOException {
+        return Files.write(file, List.of("type=rest", "uri=" + uri(), "header.X-Follower=true"));
+    }
+
+    /** As {@link #restProperties}, for going to the database itself. The warehouse must be a folder. */
+    public Path jdbcProperties(Path file) throws IOException {
+        return Files.write(
+                file,
+                List.of(
+                        "type=jdbc",
+                        "name=lake",
+                        "uri=" + jdbcProperties.get("uri"),
+                        "warehouse=" + jdbcProperties.get("warehouse")));
+    }
+
+    public void setAwayForFollowers(boolean away) {
+        awayForFollowers = away;
+    }
+
+    public long requestsOfFollowers() {
+        return requestsOfFollowers.get();
+    }
+
+    @Override
+    public void close() {
+        http.stop(0);
+        threads.shutdownNow();
+        catalog.close();
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            if (exchange.getRequestHeaders().containsKey("X-Follower")) {
+                requestsOfFollowers.incrementAndGet();
+                if (awayForFollowers) {
+                    fail(exchange, 503, new IllegalStateException("The catalog is away"));
+                    return;
+                }
+            }
+            try {
+                send(exchange, 200, answer(exchange));
+            } catch (NoSuchTableException e) {
+                fail(exchange, 404, e);
+            } catch (CommitFailedException e) {
+                fail(exchange, 409, e);
+            } catch (RuntimeException e) {
+                fail(exchange, 500, e);
+            }
+        }
+    }
+
+    private Object answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        Matcher table = TABLE.matcher(path);
+        if (table.matches()) {
+            TableIdentifier id = TableIdentifier.of(NAMESPACE, table.group(1));
+            return switch (exchange.getRequestMethod()) {
+                case "POST" ->
+                    CatalogHandlers.updateTable(
+                            catalog, id, JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class));
+                case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
+                default ->
+                    CatalogHandlers.loadTable(
+                            catalog, id, org.apache.iceberg.rest.RESTCatalogProperties.SnapshotMode.ALL);
+            };
+        }
+        return switch (exchange.getRequestMethod() + " " + path) {
+            case "GET /v1/config" -> ConfigResponse.builder().build();
+            case "GET /v1/namespaces" -> CatalogHandlers.listNamespaces(catalog, Namespace.empty());
+            case "GET /v1/namespaces/db" -> CatalogHandlers.loadNamespace(catalog, NAMESPACE);
+            case "GET /v1/namespaces/db/tables" -> CatalogHandlers.listTables(catalog, NAMESPACE);
+            case "POST /v1/namespaces/db/tables" ->
+                CatalogHandlers.createTable(
+                        catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class));
+            // Clients' reports of their scans and commits.
+            default -> Map.of();
+        };
+    }
+
+    private static void fail(HttpExchange exchange, int status, RuntimeException e) throws IOException {
+        send(
+                exchange,
+                status,
+                ErrorResponse.builder()
+                        .responseCode(status)
+                        .withType(e.getClass().getSimpleName())
+                        .withMessage(e.toString())
+                        .build());
+    }
+
+    private static void send(HttpExchange exchange, int status, Object reply) throws IOException {
+        byte[] body = JSON.writeValueAsBytes(reply);
+        exchange.getResponseHeaders().set("Content-Type", "application/json");
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

@@ -1,0 +1,641 @@
+package io.tidemark.interop;
+
+import static java.util.stream.Collectors.toSet;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Index;
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Match;
+import io.tidemark.client.Read;
+import io.tidemark.client.Rows;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.run.Layout;
+import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.interop.source.Scrape;
+import io.tidemark.interop.source.SourceFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each kind of change to an Iceberg table, with Iceberg's own reader as the judge. */
+class FollowTest {
+    private static final Schema SCHEMA = new Schema(
+            required(1, "id", Types.IntegerType.get()),
+            optional(2, "code", Types.StringType.get()),
+            optional(3, "region", Types.StringType.get()));
+    private static final PartitionSpec BY_REGION =
+            PartitionSpec.builderFor(SCHEMA).identity("region").build();
+
+    @TempDir
+    static Path folder;
+
+    private static RestCatalogServer catalog;
+    private static RESTCatalog lake;
+    private static TestCluster cluster;
+    private static int tables;
+
+    private String name;
+    private Table source;
+    private SourceFiles files;
+    private double comparisonsAtStart;
+
+    @BeforeAll
+    static void start() throws IOException {
+        catalog = new RestCatalogServer(
+                folder.resolve("catalog"), folder.resolve("lake/the warehouse").toString());
+        lake = StockClients.connect("lake", catalog.uri(), Map.of());
+        Path rest = catalog.restProperties(folder.resolve("rest.properties"));
+        Path jdbc = catalog.jdbcProperties(folder.resolve("jdbc.properties"));
+        cluster = new TestCluster(
+                folder, "cluster", options -> options.catalog("rest", rest).catalog("jdbc", jdbc));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        lake.close();
+        catalog.close();
+    }
+
+    @BeforeEach
+    void nameTheTable(TestInfo test) {
+        name = test.getTestMethod().orElseThrow().getName() + ++tables;
+    }
+
+    @AfterEach
+    void dropIt() {
+        catalog.setAwayForFollowers(false);
+        cluster.client.tableNames().forEach(table -> cluster.client.table(table).drop());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rest", "jdbc"})
+    void appendsOverwritesAndDroppedPartitionsAreSeenAtOnce(String kind) throws Exception {
+        create(2);
+        DataFile first = append(0, 10, "north");
+        assertThat(cluster.command("follow", name, kind + ".db." + name)).contains("10 stored rows in 1 file");
+        buildIndexes();
+        append(10, 20, "south");
+        check();
+        source.newOverwrite()
+                .deleteFile(first)
+                .addFile(files.data(rows(0, 5, "north")))
+                .commit();
+        source.newDelete()
+                .deleteFromRowFilter(Expressions.equal("region", "south"))
+                .commit();
+        source.rewriteManifests().clusterBy(_ -> 1).commit();
+        append(20, 30, null);
+        checkEverySnapshot();
+        assertThat(cluster.client.table(name).info().follows().snapshotId()).isEqualTo(current());
+        assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
+    @Test
+    void anEmptyTableOfTheFirstFormatCanBeFollowed() {
+        create(1);
+        follow();
+        assertThat(cluster.scan(name)).isEmpty();
+        DataFile twice = append(0, 10, "north");
+        source.newFastAppend().appendFile(twice).commit();
+        checkEverySnapshot();
+        assertThat(cluster.scan(name)).hasSize(20);
+    }
+
+    @Test
+    void positionDeletesApplyAndCanBeRewritten() {
+        create(2);
+        DataFile one = append(0, 10, "north");
+        DataFile other = append(10, 20, "north");
+        DeleteFile before = files.positionDeletes(Map.of(one, List.of(1), other, List.of(2, 99)));
+        source.newRowDelta().addDeletes(before).commit();
+        follow();
+        check();
+        DeleteFile after = files.positionDeletes(Map.of(one, List.of(3)));
+        source.newRowDelta()
+                .addDeletes(after)
+                .addRows(files.data(rows(3, 4, "north")))
+                .commit();
+        check();
+        source.newRewrite()
+                .deleteFile(before)
+                .deleteFile(after)
+                .addFile(files.positionDeletes(Map.of(one, List.of(1, 3), other, List.of(2))), 4)
+                .commit();
+        check();
+        assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
+    @Test
+    void deletionVectorsReplaceEachOther() {
+        create(3);
+        DataFile file = append(0, 10, "north");
+        follow();
+        DeleteFile first = files.deletionVector(file, List.of(1));
+        source.newRowDelta().addDeletes(first).commit();
+        source.newRowDelta()
+                .validateFromSnapshot(current())
+                .removeDeletes(first)
+                .addDeletes(files.deletionVector(file, List.of(1, 7)))
+                .commit();
+        checkEverySnapshot();
+        assertThat(cluster.scan(name)).hasSize(8);
+        assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void equalityDeletesKillOnlyOlderRowsOfTheirPartition(boolean indexed) {
+        create(2);
+        DataFile north = append(0, 2000, "north");
+        append(0, 10, "south");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        if (indexed) {
+            buildIndexes();
+        }
+        long rewriteBegins = current();
+        upsert(north, 1);
+        upsert(north, 1);
+        source.newRowDelta()
+                .addDeletes(files.equalityDeletes(north, List.of("code"), List.<Object[]>of(new Object[] {null})))
+                .commit();
+        // The output keeps the old sequence number, so the deletes since then apply to it.
+        source.newRewrite()
+                .validateFromSnapshot(rewriteBegins)
+                .dataSequenceNumber(source.snapshot(rewriteBegins).sequenceNumber())
+                .deleteFile(north)
+                .addFile(files.data(rows(0, 2000, "north").reversed()))
+                .commit();
+        if (!indexed) {
+            buildIndexes();
+        }
+        source.updateSpec().removeField("region").commit();
+        upsert(append(5000, 5001, "west"), 2);
+        checkEverySnapshot();
+        assertThat(lookUp("id", 2, Read.latest())).hasSize(1);
+        assertThat(lookUp("id", 1, Read.latest())).hasSize(2);
+    }
+
+    @Test
+    void aRollbackBringsRowsAndFilesBack() {
+        create(2);
+        DataFile north = append(0, 10, "north");
+        DataFile south = append(10, 20, "south");
+        upsert(north, 1);
+        follow();
+        long target = current();
+        upsert(north, 2);
+        source.newDelete().deleteFile(south).commit();
+        long abandoned = current();
+        check();
+        source.manageSnapshots().rollbackTo(target).commit();
+        check();
+        upsert(north, 3);
+        check();
+        checkAt(target);
+        checkAt(abandoned);
+    }
+
+    @Test
+    void indexesOutliveRenamedAndWidenedColumns() {
+        create(2);
+        DataFile north = append(0, 10, "north");
+        follow();
+        source.newRowDelta()
+                .addDeletes(files.equalityDeletes(north, List.of("id"), List.<Object[]>of(new Object[] {4})))
+                .commit();
+        source.updateSchema()
+                .updateColumn("id", Types.LongType.get())
+                .makeColumnOptional("id")
+                .renameColumn("code", "postcode")
+                .addColumn("weight", Types.FloatType.get())
+                .commit();
+        source.newAppend()
+                .appendFile(files.data(List.of(
+                        new Object[] {1L << 40, "c1", "north", 1.5f}, new Object[] {null, "c2", "north", null})))
+                .commit();
+        assertThat(lookUp("id", 1L << 40, Read.latest()))
+                .containsExactly(List.of("1099511627776", "c1", "north", "1.5"));
+        assertThat(lookUp("id", 3L, Read.latest().columns("postcode"))).containsExactly(List.of("c0"));
+        assertThat(index("code").status().columns()).containsExactly("postcode");
+        check();
+
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("weight", "weight"))
+                .awaitReady();
+        source.updateSchema()
+                .updateColumn("weight", Types.DoubleType.get())
+                .deleteColumn("postcode")
+                .commit();
+        assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(expected(IcebergGenerics.read(source)));
+        index("weight").awaitReady();
+        assertThat(lookUp("weight", 1.5, Read.latest())).hasSize(1);
+        assertThatThrownBy(() -> lookUp("code", "c1", Read.latest()))
+                .hasMessageContaining("dropped the column 'postcode'");
+    }
+
+    @Test
+    void migratedFilesAreReadByTheNameMappingAndTheirPartition() throws IOException {
+        create(2);
+        source.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA)))
+                .commit();
+        Path path = Files.createDirectories(folder.resolve("lake/hive")).resolve("old.parquet");
+        var type = org.apache.parquet.schema.MessageTypeParser.parseMessageType(
+                "message m { optional binary code (STRING); required int32 id; }");
+        try (var writer = org.apache.parquet.hadoop.example.ExampleParquetWriter.builder(
+                        new org.apache.parquet.io.LocalOutputFile(path))
+                .withType(type)
+                .build()) {
+            writer.write(new org.apache.parquet.example.data.simple.SimpleGroup(type)
+                    .append("code", "c1")
+                    .append("id", 7));
+        }
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .withPath(path.toString())
+                        .withPartitionPath("region=north")
+                        .withFileSizeInBytes(Files.size(path))
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        follow();
+        source.updateSchema().renameColumn("code", "postcode").commit();
+        assertThat(lookUp("code", "c1", Read.latest())).containsExactly(List.of("7", "c1", "north"));
+    }
+
+    @Test
+    void aFileThatTheSourceExpiredExpiresItsInstantsAndFailsNoBuild() {
+        create(2);
+        DataFile old = append(0, 10, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        long first = current();
+        DataFile newer = files.data(rows(0, 10, "north"));
+        source.newRewrite().deleteFile(old).addFile(newer).commit();
+        cluster.scan(name);
+        expireHistory();
+        buildIndexes();
+        check();
+        assertFails(
+                ErrorCode.EXPIRED,
+                "expired",
+                () -> cluster.scan(name, Read.latest().atSnapshot(first)));
+
+        long second = current();
+        source.newRewrite()
+                .validateFromSnapshot(second)
+                .deleteFile(newer)
+                .addFile(files.data(rows(0, 10, "north")))
+                .commit();
+        check();
+        expireHistory();
+        assertFails(
+                ErrorCode.EXPIRED,
+                "expired",
+                () -> cluster.scan(name, Read.latest().atSnapshot(second)));
+    }
+
+    @Test
+    void readsFailWhileTheCatalogIsAwayAndCatchUpBeyondItsHistory() throws Exception {
+        create(2);
+        DataFile north = append(0, 10, "north");
+        DataFile south = append(10, 20, "south");
+        follow();
+        long known = current();
+        catalog.setAwayForFollowers(true);
+        try (TidemarkClient hasty = TidemarkClient.builder(List.of(URI.create(cluster.url(1))))
+                .patience(Duration.ofSeconds(5))
+                .build()) {
+            assertFails(
+                    ErrorCode.UNAVAILABLE,
+                    "The catalog is away",
+                    () -> hasty.table(name).scan(Read.latest()).close());
+        }
+        checkAt(known);
+        assertThat(cluster.client.table(name).info().follows().problem()).contains("The catalog is away");
+        assertThat(cluster.client.table(name).info().follows().lagSeconds()).isGreaterThan(1);
+        assertThat(Scrape.sum(cluster.url(0), "tidemark_follow_lag_seconds")
+                        + Scrape.sum(cluster.url(1), "tidemark_follow_lag_seconds"))
+                .isGreaterThan(1);
+        upsert(north, 1);
+        source.newDelete().deleteFile(south).commit();
+        upsert(north, 2);
+        expireHistory();
+        catalog.setAwayForFollowers(false);
+        check();
+        assertThat(cluster.client.table(name).info().follows().problem()).isNull();
+    }
+
+    @Test
+    void whatCannotBeHonouredFailsReadsUntilTheSourceDropsIt() {
+        create(2);
+        append(0, 10, "north");
+        follow();
+        for (String path : List.of(source.location() + "/data/rows.orc", folder + "/elsewhere/rows.parquet")) {
+            DataFile odd = DataFiles.builder(source.spec())
+                    .withPath(path)
+                    .withPartitionPath("region=north")
+                    .withFileSizeInBytes(9)
+                    .withRecordCount(1)
+                    .build();
+            source.newAppend().appendFile(odd).commit();
+            assertFails(ErrorCode.NOT_READY, path.substring(path.lastIndexOf('/')), () -> cluster.scan(name));
+            source.newDelete().deleteFile(odd).commit();
+            await().ignoreExceptions().untilAsserted(this::check);
+        }
+        lake.dropTable(TableIdentifier.of("db", name), false);
+        assertFails(ErrorCode.NOT_READY, "has no table db." + name, () -> cluster.scan(name));
+        create(2);
+        assertFails(ErrorCode.NOT_READY, "another table has its name", () -> cluster.scan(name));
+    }
+
+    @Test
+    void theSourceIsNeverWritten() throws IOException {
+        create(2);
+        DataFile file = append(0, 10, "north");
+        append(10, 20, "north");
+        follow();
+        Set<Path> before = sourceFiles();
+        io.tidemark.client.Table table = cluster.client.table(name);
+        assertFails(
+                ErrorCode.REFUSED,
+                "follows rest.db.",
+                () -> cluster.client.post(
+                        "/v1/tables/" + name + "/commits",
+                        Map.of("request_id", "r", "files", List.of(file.location()))));
+        assertFails(
+                ErrorCode.REFUSED,
+                "follows rest.db.",
+                () -> cluster.client.post("/v1/tables/" + name + "/parts", Map.of()));
+        assertFails(
+                ErrorCode.REFUSED,
+                "follows rest.db.",
+                () -> cluster.client.post("/v1/tables/" + name + "/compact", Map.of()));
+        assertFails(
+                ErrorCode.REFUSED,
+                "follows rest.db.",
+                () -> cluster.client.post("/v1/tables/" + name + "/columns", Map.of("name", "x", "type", "int")));
+        cluster.client.post("/v1/tables/" + name + "/clean", Map.of("retain_seconds", 0, "purge", true));
+        check();
+        table.drop();
+        assertThat(sourceFiles()).isEqualTo(before);
+    }
+
+    @Test
+    void aSourceThatCannotBeFollowedLeavesNoTable() {
+        assertFails(
+                ErrorCode.INVALID,
+                "There is no catalog 'other'",
+                () -> cluster.client.follow(name, "other", "db.t", null));
+        assertFails(
+                ErrorCode.NOT_FOUND,
+                "has no table db.absent",
+                () -> cluster.client.follow(name, "jdbc", "db.absent", null));
+        lake.buildTable(TableIdentifier.of("db", name), SCHEMA)
+                .withLocation(folder.resolve("elsewhere").toString())
+                .create();
+        assertFails(ErrorCode.INVALID, "--allow", () -> cluster.client.follow(name, "jdbc", "db." + name, null));
+        assertThat(cluster.client.tableNames()).isEmpty();
+    }
+
+    @Test
+    void aPlanIsTheSourcesOwnLessTheFilesWithNoMatch() throws IOException {
+        create(2);
+        DataFile north = append(0, 10, "north");
+        append(10, 20, "north");
+        append(20, 30, "south");
+        follow();
+        long before = current();
+        upsert(north, 1);
+        source.updateSchema().renameColumn("id", "number").commit();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+            assertThat(served.currentSnapshot().snapshotId()).isEqualTo(current());
+            assertThat(served.spec()).isEqualTo(source.spec());
+            assertThat(served.newScan()
+                            .filter(Expressions.equal("region", "south"))
+                            .planFiles())
+                    .hasSize(1);
+            assertThat(source.newScan().filter(Expressions.equal("number", 1)).planFiles())
+                    .hasSize(4);
+            assertThat(served.newScan().filter(Expressions.equal("number", 1)).planFiles())
+                    .hasSize(1);
+            assertThat(served.newScan()
+                            .useSnapshot(before)
+                            .filter(Expressions.equal("id", 12))
+                            .planFiles())
+                    .hasSize(1);
+            for (Expression filter : List.of(
+                    Expressions.alwaysTrue(),
+                    Expressions.lessThan("number", 3),
+                    Expressions.not(Expressions.equal("number", 1)))) {
+                assertThat(expected(IcebergGenerics.read(served).where(filter)))
+                        .containsExactlyInAnyOrderElementsOf(
+                                expected(IcebergGenerics.read(source).where(filter)));
+            }
+            assertThatThrownBy(() -> served.updateProperties().set("a", "b").commit())
+                    .hasMessageContaining("follows rest.db.");
+        }
+    }
+
+    @Test
+    void aReplyNamesItsSnapshot() throws Exception {
+        create(2);
+        append(0, 10, "north");
+        follow();
+        long first = current();
+        append(10, 20, "north");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (var asked :
+                    Map.of("", current(), "?snapshot_id=" + first, first).entrySet()) {
+                HttpRequest request = HttpRequest.newBuilder(
+                                URI.create(cluster.url(0) + "/v1/tables/" + name + "/rows" + asked.getKey()))
+                        .build();
+                assertThat(http.send(request, HttpResponse.BodyHandlers.ofString())
+                                .headers()
+                                .firstValueAsLong("Tidemark-Snapshot"))
+                        .hasValue(asked.getValue());
+            }
+        }
+    }
+
+    private void create(int version) {
+        comparisonsAtStart = fullComparisons();
+        source = lake.createTable(
+                TableIdentifier.of("db", name), SCHEMA, BY_REGION, Map.of("format-version", String.valueOf(version)));
+        files = new SourceFiles(source);
+    }
+
+    private void follow() {
+        cluster.client.follow(name, "rest", "db." + name, null);
+        buildIndexes();
+    }
+
+    private void buildIndexes() {
+        cluster.client.table(name).createIndex(IndexDefinition.of("id", "id").layout(Layout.HASH));
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("code", "code"))
+                .awaitReady();
+        index("id").awaitReady();
+    }
+
+    private static List<Object[]> rows(int from, int to, String region) {
+        return IntStream.range(from, to)
+                .mapToObj(id -> new Object[] {id, id % 10 == 9 ? null : "c" + id % 3, region})
+                .toList();
+    }
+
+    private DataFile append(int from, int to, String region) {
+        DataFile file = files.data(rows(from, to, region));
+        source.newAppend().appendFile(file).commit();
+        return file;
+    }
+
+    private void upsert(DataFile beside, int id) {
+        source.newRowDelta()
+                .addDeletes(files.equalityDeletes(beside, List.of("id"), List.<Object[]>of(new Object[] {id})))
+                .addRows(files.data(List.<Object[]>of(new Object[] {id, "c" + (id + 1) % 3, "north"})))
+                .commit();
+    }
+
+    private void expireHistory() {
+        // Iceberg deletes a file only with the snapshot that removed it.
+        append(100, 101, "east");
+        source.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    }
+
+    private long current() {
+        return source.currentSnapshot().snapshotId();
+    }
+
+    private Index index(String index) {
+        return cluster.client.table(name).index(index);
+    }
+
+    private void check() {
+        compare(Read.latest(), expected(IcebergGenerics.read(source)));
+        assertThat(index("id").verify().exact()).isTrue();
+    }
+
+    private void checkAt(long snapshot) {
+        compare(
+                Read.latest().atSnapshot(snapshot),
+                expected(IcebergGenerics.read(source).useSnapshot(snapshot)));
+    }
+
+    /** From the one at which following began. */
+    private void checkEverySnapshot() {
+        check();
+        List<Long> followed = cluster.client
+                .get("/v1/tables/" + name + "/timeline")
+                .path("events")
+                .valueStream()
+                .filter(event -> event.path("kind").asText().equals("snapshot"))
+                .map(event -> Long.valueOf(event.path("detail").asText().split(" ")[1]))
+                .filter(id -> id != -1)
+                .toList();
+        assertThat(source.history().stream()
+                        .map(entry -> entry.snapshotId())
+                        .dropWhile(id -> !id.equals(followed.getFirst())))
+                .containsExactlyElementsOf(followed);
+        followed.forEach(this::checkAt);
+    }
+
+    private void compare(Read read, List<List<String>> expected) {
+        assertThat(cluster.scan(name, read)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(lookUp("code", "c1", read))
+                .containsExactlyInAnyOrderElementsOf(
+                        expected.stream().filter(row -> "c1".equals(row.get(1))).toList());
+        for (int id = 1; id <= 3; id++) {
+            String text = String.valueOf(id);
+            assertThat(lookUp("id", id, read))
+                    .containsExactlyInAnyOrderElementsOf(expected.stream()
+                            .filter(row -> text.equals(row.get(0)))
+                            .toList());
+        }
+    }
+
+    private List<List<String>> lookUp(String index, Object value, Read read) {
+        try (Rows rows = index(index).lookup(Match.equalTo(value), read)) {
+            return rows.stream().map(TestCluster::texts).toList();
+        }
+    }
+
+    private List<List<String>> expected(IcebergGenerics.ScanBuilder scan) {
+        List<List<String>> rows = new ArrayList<>();
+        try (CloseableIterable<Record> records = scan.build()) {
+            records.forEach(record -> rows.add(TestCluster.texts(
+                    IntStream.range(0, source.schema().columns().size())
+                            .mapToObj(record::get)
+                            .toArray())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return rows;
+    }
+
+    private Set<Path> sourceFiles() throws IOException {
+        try (Stream<Path> all = Files.walk(Path.of(source.location()))) {
+            return all.collect(toSet());
+        }
+    }
+
+    private static double fullComparisons() {
+        return cluster.nodes.serverUrls().stream()
+                .mapToDouble(url -> Scrape.sum(url, "tidemark_follow_full_comparisons_total"))
+                .sum();
+    }
+
+    private static void assertFails(ErrorCode code, String text, Runnable call) {
+        assertThatThrownBy(call::run)
+                .hasMessageContaining(text)
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.follow.NewFollowers;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tables that follow an Iceberg table in its own catalog. */
+record FollowRoutes(NodeContext context, Server server) {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
+
+    List<Route> routes() {
+        return List.of(Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow));
+    }
+
+    /** What a followed table's description says about its source. */
+    static ObjectNode view(Following following, Optional<Duration> lag) {
+        SourceSnapshot position = following.position();
+        return Json.object()
+                .put("catalog", following.source().catalog())
+                .put("source", following.source().table())
+                .put("snapshot_id", position == null || position.id() == SourceSnapshot.NO_ID ? null : position.id())
+                .put("lag_seconds", lag.map(time -> time.toMillis() / 1000.0).orElse(null))
+                .put("problem", following.problem());
+    }
+
+    /** As text too, since JavaScript cannot hold such a number. */
+    static Optional<Long> snapshotId(Fields request) {
+        Optional<JsonNode> text = request.value("snapshot_id").filter(JsonNode::isTextual);
+        return text.isPresent()
+                ? text.map(id -> snapshotId(id.textValue()))
+                : request.integer("snapshot_id", Long.MIN_VALUE);
+    }
+
+    static long snapshotId(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid snapshot_id '" + Values.abbreviate(text) + "': expected an integer", e);
+        }
+    }
+
+    private Object follow(Exchange exchange) {
+        Fields request = exchange.fields("table", "catalog", "source", "retain_seconds");
+        SourceName source = new SourceName(request.text("catalog"), request.text("source"));
+        Retention retention = Retention.DEFAULT.withInstantSeconds(
+                request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()));
+        TableState table = new NewFollowers(context, server)
+                .create(request.text("table"), source, retention, exchange::clientWaiting);
+        LOG.info("Table {} with id {} follows {}", table.name(), table.id(), source);
+        return Views.of(server).table(table);
+    }
+}
