@@ -64,7 +64,11 @@ class TableTest(unittest.TestCase):
 
     def load(self, **options: str) -> Table:
         """From the other server than the one that takes this test's own writes."""
-        return catalog(1, **options).load_table(self.identifier)
+        tables = catalog(1, **options)
+        if options.get("warehouse") == "manifests":
+            # The server makes this release plan there. Turned off, it stands in for the readers of manifests.
+            tables.properties["rest-scan-planning-enabled"] = "false"
+        return tables.load_table(self.identifier)
 
     def assert_planned(self, scan: DataScan, files: int, rows: list[Row]) -> None:
         self.assertCountEqual(rows_of(scan), rows)

@@ -41,6 +41,15 @@ class ImportTest(TableTest):
             rows_of(self.load().scan())
         self.assertEqual(rows_of(self.load().scan(selected_fields=("id",))), [{"id": 1}])
 
+    def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
+        self.put("area=west/a.parquet", pa.table({"id": [1]}))
+        self.import_folder()
+        for tables in [catalog(), catalog(warehouse="manifests")]:
+            table = tables.load_table(self.identifier)
+            with self.assertRaisesRegex(BadRequestError, "Add area to selected_fields"):
+                rows_of(table.scan("area = 'west'", selected_fields=("id",)))
+            self.assertEqual(rows_of(table.scan("area = 'west'")), [{"id": 1, "area": "west"}])
+
     def test_a_failed_import_leaves_no_table(self) -> None:
         self.put("a.parquet", pa.table({"id": [1]}))
         self.put("b.parquet", pa.table({"id": ["text"]}))

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.minio.MinioServer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,14 +45,8 @@ class PyIcebergTest {
     }
 
     private static void run(TestCluster cluster, Map<String, String> variables, String... tests) throws Exception {
-        ProcessBuilder python =
-                new ProcessBuilder(Launchers.PYTHON.toString(), "-m", "unittest").redirectErrorStream(true);
-        python.command().addAll(List.of(tests));
-        python.environment().putAll(variables);
-        python.environment().put("SERVERS", String.join(",", cluster.nodes.serverUrls()));
-        Process process = python.start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(process.waitFor()).withFailMessage(() -> output).isZero();
-        assertThat(output).containsPattern("Ran [1-9][0-9]* tests");
+        String[] arguments =
+                Stream.concat(Stream.of("-m", "unittest"), Stream.of(tests)).toArray(String[]::new);
+        assertThat(Launchers.python(cluster, variables, arguments)).containsPattern("Ran [1-9][0-9]* tests");
     }
 }

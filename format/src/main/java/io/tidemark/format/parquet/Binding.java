@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param byFieldId match by field id, or else by name
  * @param constants by column id, as text: values that a partitioned table keeps outside its files
  * @param quirk why Iceberg readers would see other values in the file, if they would
+ * @param displaced it has no field ids, and a reader that numbers its fields in order would take one for another
  * @param revision of the rules under which the file was taken in. Its index entries follow them, so its reads must too.
  * @param names stand in for the field ids of a file that has none
  */
@@ -17,6 +18,7 @@ public record Binding(
         boolean byFieldId,
         Map<Integer, String> constants,
         @Nullable String quirk,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean displaced,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names) {
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
@@ -31,14 +33,14 @@ public record Binding(
     }
 
     public Binding(boolean byFieldId, Map<Integer, String> constants) {
-        this(byFieldId, constants, null, 0, null);
+        this(byFieldId, constants, null, false, 0, null);
     }
 
     public Binding withNames(@Nullable FieldNames mapped) {
-        return new Binding(byFieldId, constants, quirk, revision, mapped);
+        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped);
     }
 
-    Binding inspected(@Nullable String foundQuirk) {
-        return new Binding(byFieldId, constants, foundQuirk, REVISION, names);
+    Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced) {
+        return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names);
     }
 }

@@ -61,7 +61,7 @@ public final class ParquetFiles {
     public ParquetSource inspect(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return asInput(location, () -> {
             Inspected unbound = inspectForeign(location, Binding.BY_NAME);
-            Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null);
+            Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
             Inspected file = new Inspected(unbound.source().withBinding(binding), unbound.footer(), unbound.metadata());
             Projection projection = new Projection(
                     location, file.footer().schema(), file.source().binding(), schema.columns());
@@ -166,9 +166,10 @@ public final class ParquetFiles {
         ParquetSource source = file.source();
         Binding binding = source.binding();
         String ofValues = ValueCheck.run(stored(source), file.footer(), file.metadata(), projection);
-        return source.withBinding(
-                binding.inspected(Quirks.find(file.footer().schema().fields(), schema.columns(), binding.byFieldId())
-                        .orElse(ofValues)));
+        List<FileField> fields = file.footer().schema().fields();
+        return source.withBinding(binding.inspected(
+                Quirks.find(fields, schema.columns(), binding.byFieldId()).orElse(ofValues),
+                Quirks.displaced(fields, schema.columns())));
     }
 
     /** A flaw in a file that is only being offered is the caller's mistake, not damage to a table. */

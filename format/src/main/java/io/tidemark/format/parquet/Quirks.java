@@ -39,6 +39,16 @@ final class Quirks {
         return new Quirks(byFieldId, fields.stream().anyMatch(field -> field.id() != null)).inStruct(fields, columns);
     }
 
+    /** Iceberg's generic Java reader has no name mapping. It numbers a file's own fields from 1, and none inside them. */
+    static boolean displaced(List<FileField> fields, List<Column> columns) {
+        return fields.stream().allMatch(field -> field.id() == null)
+                && !IntStream.range(0, fields.size())
+                        .allMatch(i -> columns.stream()
+                                .anyMatch(column -> column.id() == i + 1
+                                        && column.name().equals(fields.get(i).name())
+                                        && !column.type().nested()));
+    }
+
     private Optional<String> inStruct(List<FileField> fields, List<Column> columns) {
         return fields.stream()
                 .flatMap(field -> columns.stream()

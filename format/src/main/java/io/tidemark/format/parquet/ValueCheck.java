@@ -13,6 +13,7 @@ import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import io.tidemark.store.Locations;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -79,6 +80,9 @@ final class ValueCheck {
         boolean mustRead = (boundsMatter && !bounded)
                 || anyValueCanFail(kind, type)
                 || (neverNull && leaf.maxDefinition() > 0 && !statistics.isSetNull_count());
+        if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE) && Locations.isUri(file.location())) {
+            findHiddenNaN(chunk, statistics);
+        }
         if (!mustRead && !boundsMatter) {
             return;
         }
@@ -94,6 +98,20 @@ final class ValueCheck {
                     .forEach(bound -> check.visit(bound, 0, bound.length));
         } else if (ChunkValues.visit(file, chunk, check) && neverNull) {
             throw refuse(leaf, HAS_NULLS);
+        }
+    }
+
+    /** Bounds leave NaN out, and where they are equal Arrow takes every value for that one. */
+    private void findHiddenNaN(Chunk chunk, Statistics statistics) {
+        Conversion conversion = Objects.requireNonNull(Conversions.of(chunk.leaf(), Type.Primitive.DOUBLE));
+        int width = chunk.leaf().width();
+        double least = (Double) conversion.value(statistics.getMin_value(), 0, width);
+        if (quirk == null && least == (Double) conversion.value(statistics.getMax_value(), 0, width)) {
+            ChunkValues.visit(file, chunk, (bytes, start, length) -> {
+                if (((Double) conversion.value(bytes, start, length)).isNaN()) {
+                    quirk = "the statistics of '" + chunk.leaf().name() + "' hide a NaN";
+                }
+            });
         }
     }
 

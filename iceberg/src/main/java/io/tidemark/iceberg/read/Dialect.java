@@ -2,43 +2,109 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
-import java.nio.ByteBuffer;
-import java.util.Locale;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.NestedField;
 
-/** How a client takes the values that a file keeps in its path. */
+/** What a client's library gets wrong, and how a plan gets round that or is refused. */
 public enum Dialect {
     STANDARD,
 
-    /** Wants dates and times as numbers, against the protocol, and reads zero, false and empty text as null. */
+    /** Skips row groups by rules of its own, and one of its readers knows no name mapping. */
+    JAVA,
+
+    /** Wants dates and times as numbers, against the protocol, and takes some values of paths for null. */
     PYICEBERG_0_11;
 
-    /** Throws if the client would get wrong values from the files. */
-    void checkReadable(Schema schema, Stream<DataFile> files, JsonNode request) {
+    private static final Set<TypeID> UNSAFE_TO_SKIP_BY = Set.of(TypeID.UUID, TypeID.FLOAT, TypeID.DOUBLE);
+
+    /** Whether the client must let the server plan even if it has manifests, since only a plan can be refused. */
+    public boolean needsPlans() {
+        return this == PYICEBERG_0_11;
+    }
+
+    /** Throws if the client would get wrong rows from the files. */
+    void checkReadable(Schema schema, Stream<DataFile> files, JsonNode json) {
         if (this == STANDARD) {
             return;
         }
-        String used = (request.path("select") + " " + request.path("filter")).toLowerCase(Locale.ROOT);
-        files.forEach(file -> file.source().binding().constants().forEach((id, text) -> {
-            Column column = schema.column(id);
-            boolean read = !request.hasNonNull("select")
-                    || used.contains("*")
-                    || used.contains(Json.text(column.name()).toLowerCase(Locale.ROOT));
-            if (read && falseInPython(IcebergSchemas.toInternal(Values.parse(column.type(), text)))) {
-                throw ErrorCode.INVALID.error("Cannot plan for PyIceberg 0.11: it would read " + column.name() + "="
-                        + text + ", which is only in the path of "
-                        + file.source().location() + ", as null. Leave that column out, or use another client.");
+        PlanRequest request = new PlanRequest(json);
+        Set<Map<Integer, String>> checked = new HashSet<>();
+        files.map(DataFile::source).forEach(file -> {
+            // IcebergGenerics does not name itself. It minds letter case by default, and Spark and Flink do not.
+            if (this == JAVA && file.binding().displaced() && request.caseSensitive()) {
+                throw ErrorCode.INVALID.error("Cannot hand " + file.location()
+                        + " to Iceberg's generic reader: it has no field ids, so its columns would be taken by"
+                        + " position. Read the table with Spark, Flink or PyIceberg, or read an export of it.");
             }
-        }));
+            Map<Integer, String> constants = file.binding().constants();
+            if (checked.add(constants)) {
+                constants.forEach((id, text) -> {
+                    if (this == JAVA) {
+                        checkPathValueForJava(schema.column(id), file, request);
+                    } else {
+                        checkPathValueForPython(schema.column(id), text, file, request);
+                    }
+                });
+            }
+        });
+    }
+
+    /**
+     * The filter that the client is to apply. Java skips row groups by comparing UUIDs as signed numbers and telling -0
+     * from 0. It skips nothing for a column inside a transform.
+     */
+    JsonNode residual(org.apache.iceberg.Schema schema, JsonNode request) {
+        if (!request.hasNonNull("filter")) {
+            return BooleanNode.TRUE;
+        }
+        return this != JAVA
+                ? request.get("filter")
+                : new PlanRequest(request).filterWrapping(name -> unsafeToSkipBy(schema, name));
+    }
+
+    private static boolean unsafeToSkipBy(org.apache.iceberg.Schema schema, String name) {
+        NestedField field = schema.caseInsensitiveFindField(name);
+        return field != null && UNSAFE_TO_SKIP_BY.contains(field.type().typeId());
+    }
+
+    private static void checkPathValueForJava(Column column, ParquetSource file, PlanRequest request) {
+        if (column.type() == Type.Primitive.UUID && request.hasRangeOn(column)) {
+            throw ErrorCode.INVALID.error("Cannot plan a range of " + column.name() + ", which is only in the path of "
+                    + file.location() + ": Iceberg Java would compare it as a signed number. Use = or IN.");
+        }
+    }
+
+    private static void checkPathValueForPython(Column column, String text, ParquetSource file, PlanRequest request) {
+        boolean selected = request.selects(column);
+        if (!selected && !request.filtersOn(column)) {
+            return;
+        }
+        boolean lost = lostInPython(IcebergSchemas.toInternal(Values.parse(column.type(), text)));
+        if (lost || !selected) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot plan for PyIceberg 0.11: it would misread " + column.name() + "=" + text
+                            + ", which is only in the path of " + file.location() + ". "
+                            + (lost
+                                    ? "Leave that column out, or use another client."
+                                    : "Add " + column.name() + " to selected_fields, since the filter uses it."));
+        }
     }
 
     JsonNode toJson(org.apache.iceberg.ContentFile<?> file, PartitionSpec spec) {
@@ -52,11 +118,14 @@ public enum Dialect {
         return json;
     }
 
-    private static boolean falseInPython(Object value) {
+    /** It takes zero, false and empty text for null, and leaves as text whatever a plan spells as text. */
+    private static boolean lostInPython(Object value) {
         return switch (value) {
-            case Number number -> number.doubleValue() == 0;
-            case ByteBuffer bytes -> !bytes.hasRemaining();
-            default -> value.equals("") || value.equals(false);
+            case String text -> text.isEmpty();
+            case Boolean truth -> !truth;
+            case BigDecimal _ -> true;
+            case Number number -> number.doubleValue() == 0 || !Double.isFinite(number.doubleValue());
+            default -> true;
         };
     }
 }

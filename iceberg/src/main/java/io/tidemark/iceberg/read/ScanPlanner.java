@@ -54,7 +54,7 @@ public final class ScanPlanner {
                             .toList());
             dialect.checkReadable(
                     table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
-            reply.setAll(pageAndRest(table, snapshot, files, filter));
+            reply.setAll(pageAndRest(table, snapshot, files, dialect.residual(table.iceberg().icebergSchema(), request)));
         });
         return reply;
     }
@@ -99,7 +99,8 @@ public final class ScanPlanner {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = tasks.addObject();
             task.set("data-file", dialect.toJson(file.data(), spec));
-            // Java applies only what it is sent back. It goes as it came, since clients spell values differently.
+            // Java applies only what it is sent back. Its values go as they came, since clients spell values
+            // differently.
             task.set("residual-filter", filter);
             if (file.deletes() != null) {
                 ArrayNode deletes = page.withArray("delete-files");

@@ -78,9 +78,11 @@ enum ClientKind {
     }
 
     static Dialect dialectOf(Map<String, String> headers) {
-        return headers.getOrDefault(VERSION_HEADER, "").startsWith("PyIceberg 0.11.")
-                ? Dialect.PYICEBERG_0_11
-                : Dialect.STANDARD;
+        String version = headers.getOrDefault(VERSION_HEADER, "");
+        if (version.startsWith(PYTHON + " 0.11.")) {
+            return Dialect.PYICEBERG_0_11;
+        }
+        return version.startsWith(JAVA) ? Dialect.JAVA : Dialect.STANDARD;
     }
 
     static ClientKind of(Map<String, String> headers) {

@@ -123,7 +123,7 @@ public final class IcebergCatalog {
                     body,
                     caller);
             return switch (method + " " + path) {
-                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client);
+                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client, call.dialect);
                 case "POST /imports" ->
                     Reply.ofOwnRoute(() ->
                             Json.object().put("instant", importer.run(ImportRequest.of(call.json()), caller)));
@@ -192,14 +192,14 @@ public final class IcebergCatalog {
         }
     }
 
-    private Reply config(String warehouse, ClientKind byRelease) {
+    private Reply config(String warehouse, ClientKind byRelease, Dialect dialect) {
         // Some clients must name a warehouse.
         boolean unset = warehouse.isEmpty() || warehouse.equals("default");
         ClientKind client = unset ? byRelease : ClientKind.ofWarehouse(warehouse);
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
-        client.plansOnServer().ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
+        client.plansOnServer().map(plans -> plans || dialect.needsPlans()).ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
         if (!unset) {
             overrides.put("prefix", warehouse);
         }

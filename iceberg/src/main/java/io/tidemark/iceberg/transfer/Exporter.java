@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -17,15 +18,12 @@ import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.iceberg.read.HandedFiles;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
-import io.tidemark.store.Upload;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -33,7 +31,7 @@ import org.apache.iceberg.TableProperties;
 
 /** Writes one snapshot as an ordinary Iceberg table in a folder, which any catalog can register. */
 public final class Exporter {
-    private static final int COPY_BYTES = 8 << 20;
+    private static final int CACHE_BYTES = 8 << 20;
     private static final int PARALLEL_COPIES = 8;
     private static final int MANIFEST_FILES = 4_096;
 
@@ -50,7 +48,7 @@ public final class Exporter {
         this.source = source;
         this.target = target;
         this.scheduler = scheduler;
-        this.cache = new ReadCache(scheduler, COPY_BYTES);
+        this.cache = new ReadCache(scheduler, CACHE_BYTES);
     }
 
     /**
@@ -64,18 +62,17 @@ public final class Exporter {
         }
         TableMetadata metadata = TableMetadataParser.fromJson(served);
         IcebergView view = viewOf(metadata);
+        ParquetFiles parquet = new ParquetFiles(source, scheduler, cache);
+        ExportedFiles exported =
+                new ExportedFiles(source, target, parquet, view, metadata.specsById(), served.path(HandedFiles.ETAGS));
         MetadataFolder folder = new MetadataFolder(target, cache, "metadata/", view);
-        List<LiveFile> files = LiveFile.of(
-                metadata,
-                new StoreFileIO(source, IcebergPaths::toUri),
-                new ParquetFiles(source, scheduler, cache),
-                scheduler);
+        List<LiveFile> files = LiveFile.of(metadata, new StoreFileIO(source, IcebergPaths::toUri), parquet, scheduler);
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);
                     org.apache.iceberg.DataFile data = copyData
-                            ? copy(file.data(), served.required(HandedFiles.ETAGS), view, "data/" + i + ".parquet")
-                            : file.data();
+                            ? exported.copy(file.data(), "data/" + i + ".parquet")
+                            : exported.inPlace(file.data());
                     return file.deleted().isEmpty()
                             ? List.of(new Manifest.Entry(data, 1))
                             : List.of(
@@ -105,6 +102,7 @@ public final class Exporter {
 
     private static IcebergView viewOf(TableMetadata metadata) {
         Map<String, String> properties = new HashMap<>(metadata.properties());
+        properties.remove(PathColumns.PROPERTY);
         properties.putAll(IcebergSchemas.commentsOf(metadata.schema()));
         List<Integer> key = List.copyOf(metadata.schema().identifierFieldIds());
         return new IcebergView(
@@ -131,23 +129,5 @@ public final class Exporter {
                 .removeIf(name -> name.startsWith("tidemark.") || name.equals(TableProperties.MANIFEST_MERGE_ENABLED));
         properties.put(TableProperties.GC_ENABLED, String.valueOf(ownsData));
         return properties;
-    }
-
-    private org.apache.iceberg.DataFile copy(
-            org.apache.iceberg.DataFile file, JsonNode etags, IcebergView view, String key) {
-        String etag = etags.required(file.location()).asText();
-        String from = IcebergPaths.toUri(file.location());
-        try (Upload upload = target.upload(key)) {
-            for (long offset = 0; offset < file.fileSizeInBytes(); offset += COPY_BYTES) {
-                byte[] bytes = source.read(
-                        new Slice(from, offset, Math.min(COPY_BYTES, file.fileSizeInBytes() - offset)), etag);
-                upload.write(bytes, 0, bytes.length);
-            }
-            upload.finish();
-        }
-        return DataFiles.builder(view.spec(file.specId()))
-                .copy(file)
-                .withPath(IcebergPaths.of(target, key))
-                .build();
     }
 }

@@ -9,7 +9,10 @@ import java.util.Arrays;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
-/** A chunk's least and greatest value, for other readers. Floats, wide decimals and long values go without. */
+/**
+ * A chunk's least and greatest value, for other readers. Floats, wide decimals and long values go without. So do UUIDs:
+ * Iceberg Java compares them as signed numbers, and would skip every chunk that has some of each sign.
+ */
 final class Bounds {
     private static final int MAX_VALUE_BYTES = 64;
 
@@ -21,7 +24,7 @@ final class Bounds {
     Bounds(Leaf leaf) {
         this.integers = leaf.physical() == Physical.INT32 || leaf.physical() == Physical.INT64;
         Meaning.Kind kind = leaf.meaning().kind();
-        this.kept = integers || kind == Meaning.Kind.TEXT || kind == Meaning.Kind.BYTES || kind == Meaning.Kind.UUID;
+        this.kept = integers || kind == Meaning.Kind.TEXT || kind == Meaning.Kind.BYTES;
     }
 
     void include(PlainValues values) {

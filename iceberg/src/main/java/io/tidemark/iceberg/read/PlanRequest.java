@@ -1,0 +1,50 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Which columns a request for a plan uses. */
+record PlanRequest(JsonNode json) {
+    boolean selects(Column column) {
+        return !json.hasNonNull("select")
+                || json.get("select")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(column.name()));
+    }
+
+    boolean filtersOn(Column column) {
+        return operationsOn(column).findAny().isPresent();
+    }
+
+    boolean hasRangeOn(Column column) {
+        return operationsOn(column).anyMatch(operation -> operation.startsWith("lt") || operation.startsWith("gt"));
+    }
+
+    private Stream<String> operationsOn(Column column) {
+        return json.path("filter").findParents("term").stream()
+                .filter(predicate -> predicate.get("term").asText().equalsIgnoreCase(column.name()))
+                .map(predicate -> predicate.path("type").asText());
+    }
+
+    boolean caseSensitive() {
+        return json.path("case-sensitive").asBoolean(true);
+    }
+
+    /** The filter, with each of the chosen columns inside an identity transform. */
+    JsonNode filterWrapping(Predicate<String> chosen) {
+        JsonNode filter = json.path("filter").deepCopy();
+        for (JsonNode predicate : filter.findParents("term")) {
+            JsonNode term = predicate.get("term");
+            if (term.isTextual() && chosen.test(term.asText())) {
+                ObjectNode wrapped = Json.object().put("type", "transform").put("transform", "identity");
+                ((ObjectNode) predicate).set("term", wrapped.set("term", term));
+            }
+        }
+        return filter;
+    }
+}
