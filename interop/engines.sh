@@ -30,6 +30,6 @@ run_engine() {
   done
   java=$(java17)
   [[ ${4:-} != --install ]] || exit 0
-  exec "$java" -Xmx"$2" "${opens[@]}" -Dlog4j2.configurationFile="$root/interop/log4j2.properties" \
+  exec "$java" -Xmx"$2" "${opens[@]}" -Dlog4j2.configurationFile="$root/interop/spark/log4j2.properties" \
     -cp "$(<"$classpath")" "$folder/$3" "${@:4}"
 }

@@ -54,7 +54,8 @@ public final class ScanPlanner {
                             .toList());
             dialect.checkReadable(
                     table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
-            reply.setAll(pageAndRest(table, snapshot, files, dialect.residual(table.iceberg().icebergSchema(), request)));
+            reply.setAll(pageAndRest(
+                    table, snapshot, files, dialect.residual(table.iceberg().icebergSchema(), request)));
         });
         return reply;
     }

@@ -199,7 +199,9 @@ public final class IcebergCatalog {
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
-        client.plansOnServer().map(plans -> plans || dialect.needsPlans()).ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
+        client.plansOnServer()
+                .map(plans -> plans || dialect.needsPlans())
+                .ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
         if (!unset) {
             overrides.put("prefix", warehouse);
         }

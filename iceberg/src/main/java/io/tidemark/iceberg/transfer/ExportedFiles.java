@@ -63,7 +63,8 @@ record ExportedFiles(
                     || hasUuids()) {
                 List<Column> columns = view.schema().columns();
                 ParquetWriter writer = new ParquetWriter(columns, upload);
-                parquet.open(new ParquetSource(from, size, etag, found.footerLength(), found.footerChecksum(), found.rows(), binding))
+                parquet.open(new ParquetSource(
+                                from, size, etag, found.footerLength(), found.footerChecksum(), found.rows(), binding))
                         .rows(columns)
                         .forEachRemaining(writer::write);
                 size = writer.finish(key).size();
