@@ -20,8 +20,8 @@ final class CpuShare {
     private static final double SHARE_OTHERWISE = 0.75;
 
     private static final long COMMIT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
-    /** A request is large once it has used this much. A lookup of one key stays below it, even with cold caches. */
-    private static final long FREE_NANOS = Duration.ofMillis(64).toNanos();
+    /** A request is large once it has used this much. A lookup of one key takes far less. */
+    private static final long FREE_NANOS = Duration.ofMillis(32).toNanos();
     /** A thread's first step is paid for beforehand, or hundreds would begin at once. */
     private static final long FIRST_STEP_NANOS = Duration.ofMillis(1).toNanos();
 

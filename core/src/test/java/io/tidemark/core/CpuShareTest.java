@@ -20,7 +20,7 @@ class CpuShareTest {
     @Test
     void aSmallRequestNeverWaits() {
         try (Scheduler.Bound bound = share.bound(() -> true)) {
-            assertThat(millisFor(50, true)).isEqualTo(50);
+            assertThat(millisFor(25, true)).isEqualTo(25);
         }
     }
 

@@ -39,6 +39,9 @@ public record Commit(
     /** A bulk import is slow whatever a build does. */
     private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
 
+    /** Beside other commits, reading the keys of a large file may take a second. */
+    private static final int MOST_LARGE_FILES = 64;
+
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
             throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
@@ -75,7 +78,10 @@ public record Commit(
         Schema schema = term.state().schema();
         Committed committed;
         Duration writingTime;
-        try {
+        // A copy that has lost the race to another need not read on.
+        try (var _ = term.scheduler()
+                .bound(() -> term.lifetime().alive()
+                        && term.state().ledger().judge(idAlone).isEmpty())) {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             committed = loader.load();
@@ -122,9 +128,10 @@ public record Commit(
 
     @Override
     public Duration timeout() {
-        int inputs = parts.size()
-                + files.size()
-                + (catalog == null ? 0 : catalog.sources().size());
-        return Command.super.timeout().plusMillis(200L * inputs);
+        int allFiles = files.size() + (catalog == null ? 0 : catalog.sources().size());
+        return Command.super
+                .timeout()
+                .plusMillis(200L * (parts.size() + allFiles))
+                .plusSeconds(Math.min(allFiles, MOST_LARGE_FILES));
     }
 }

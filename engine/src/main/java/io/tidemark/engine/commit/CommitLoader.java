@@ -1,21 +1,15 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
-import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
-import io.tidemark.format.tail.KeySetBuilder;
-import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
@@ -32,12 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Does a commit's reading and checking before the lock. */
 final class CommitLoader {
     private static final int PARALLEL_READS = 32;
-    /** An import may name 400,000 files, and each waits for two small requests. */
-    private static final int PARALLEL_FOOTERS = 256;
-    /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
-    private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
-
-    private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
     private final NodeContext node;
@@ -110,18 +98,15 @@ final class CommitLoader {
         Scheduler scheduler = node.scheduler();
         PartLoader loader =
                 new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep, this::keepEntries);
-        List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> loader.load(table, token)));
+        List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
+            scheduler.betweenSteps();
+            return loader.load(table, token);
+        }));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
-        List<ParquetSource> sources = catalog == null ? inspectFiles() : catalog.sources();
+        FileParts fileParts = new FileParts(leader, table, upload);
+        List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
-        if (needsKeys && sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
-            throw ErrorCode.TOO_LARGE.error(
-                    "Cannot upsert more than " + MAX_KEYS + " rows from files in one commit. Commit them in several.");
-        }
-        parts.addAll(scheduler.map(
-                sources,
-                PARALLEL_READS / 4,
-                source -> new Part(source, needsKeys ? storeKeys(source) : null, Map.of())));
+        parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
         if (catalog != null) {
             catalog.putInOrder(parts);
         }
@@ -142,44 +127,6 @@ final class CommitLoader {
         if (!node.store().isNear()) {
             leader.entries().keep(slice, bytes);
         }
-    }
-
-    private List<ParquetSource> inspectFiles() {
-        boolean inFolders = files.stream().allMatch(Locations::isFileUri);
-        return node.scheduler().map(files, inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : PARALLEL_FOOTERS, this::inspect);
-    }
-
-    private ParquetSource inspect(String file) {
-        try {
-            return node.parquet().inspect(file, table.schema());
-        } catch (DamagedObjectException unreadable) {
-            throw invalid(unreadable);
-        }
-    }
-
-    private KeysRef storeKeys(ParquetSource source) {
-        KeySetBuilder keys = new KeySetBuilder();
-        try {
-            node.parquet().open(source).readKeys(table.schema().keyColumns(), keys::add);
-        } catch (DamagedObjectException unreadable) {
-            throw invalid(unreadable);
-        }
-        byte[] bytes = keys.finish();
-        String location = newLocation("keys");
-        node.store().put(location, bytes);
-        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
-        leader.hashes().keep(stored, bytes);
-        return stored;
-    }
-
-    private String newLocation(String extension) {
-        return new TablePaths(table.id())
-                .upload(upload, extension + "-" + node.scheduler().uniqueName());
-    }
-
-    /** A file that is not in the table yet is the caller's input, not damage to the table. */
-    private static TidemarkException invalid(DamagedObjectException unreadable) {
-        return ErrorCode.INVALID.error(unreadable.getMessage(), unreadable);
     }
 
     private static void checkDistinct(String kind, List<String> names) {

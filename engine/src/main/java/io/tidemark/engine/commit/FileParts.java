@@ -1,0 +1,99 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.store.Locations;
+import io.tidemark.store.Slice;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
+ * commit is {@linkplain Scheduler#bound bounded}.
+ */
+final class FileParts {
+    /** An import may name 400,000 files, and each waits for two small requests. */
+    private static final int PARALLEL_FOOTERS = 256;
+    /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
+    private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
+
+    private static final int PARALLEL_KEY_READS = 8;
+    private static final long MAX_KEYS = 50_000_000;
+
+    private final Leadership leader;
+    private final NodeContext node;
+    private final TableSpec table;
+    private final UploadName upload;
+
+    /** @param upload names the key sets */
+    FileParts(Leadership leader, TableSpec table, UploadName upload) {
+        this.leader = leader;
+        this.node = leader.term().node();
+        this.table = table;
+        this.upload = upload;
+    }
+
+    List<ParquetSource> inspect(List<String> files) {
+        boolean inFolders = files.stream().allMatch(Locations::isFileUri);
+        return node.scheduler().map(files, inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : PARALLEL_FOOTERS, this::inspect);
+    }
+
+    List<Part> withoutKeys(List<ParquetSource> sources) {
+        return sources.stream().map(source -> new Part(source, null, Map.of())).toList();
+    }
+
+    List<Part> withKeys(List<ParquetSource> sources) {
+        if (sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "Cannot upsert more than " + MAX_KEYS + " rows from files in one commit. Commit them in several.");
+        }
+        return node.scheduler()
+                .map(sources, PARALLEL_KEY_READS, source -> new Part(source, storeKeys(source), Map.of()));
+    }
+
+    private ParquetSource inspect(String file) {
+        node.scheduler().betweenSteps();
+        try {
+            return node.parquet().inspect(file, table.schema());
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        }
+    }
+
+    private KeysRef storeKeys(ParquetSource source) {
+        node.scheduler().betweenSteps();
+        KeySetBuilder keys = new KeySetBuilder();
+        try {
+            node.parquet().open(source).readKeys(table.schema().keyColumns(), keys::add);
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        }
+        byte[] bytes = keys.finish();
+        String location = newLocation("keys");
+        node.store().put(location, bytes);
+        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
+        leader.hashes().keep(stored, bytes);
+        return stored;
+    }
+
+    private String newLocation(String extension) {
+        return new TablePaths(table.id())
+                .upload(upload, extension + "-" + node.scheduler().uniqueName());
+    }
+
+    /** A file that is not in the table yet is the caller's input, not damage to the table. */
+    private static TidemarkException invalid(DamagedObjectException unreadable) {
+        return ErrorCode.INVALID.error(unreadable.getMessage(), unreadable);
+    }
+}
