@@ -43,7 +43,7 @@ final class Auditor implements TableSource {
     private final TableReader reader;
     private TableState state = TableState.UNBORN;
 
-    Auditor(World world, ObjectStore objects, TableModel model, Predicate<String> sabotaged) {
+    Auditor(World world, ObjectStore objects, ReadCache cache, TableModel model, Predicate<String> sabotaged) {
         Scheduler scheduler = new InlineScheduler(world);
         Transport none = (url, message, timeout) -> {
             throw new Violation("A read called another server");
@@ -52,13 +52,7 @@ final class Auditor implements TableSource {
         this.model = model;
         this.sabotaged = sabotaged;
         this.reader = new TableReader(
-                new NodeContext(
-                        scheduler,
-                        objects,
-                        new ReadCache(scheduler, Long.MAX_VALUE),
-                        none,
-                        new CompositeMeterRegistry(),
-                        Settings.DEFAULT),
+                new NodeContext(scheduler, objects, cache, none, new CompositeMeterRegistry(), Settings.DEFAULT),
                 this,
                 Scratch.IN_HEAP);
     }

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.check;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.UploadName;
@@ -12,7 +13,6 @@ import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
-import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
@@ -52,11 +52,11 @@ public final class Oracle implements StoreWatcher {
     private long slots;
     private long acknowledged;
 
-    public Oracle(World world, ObjectStore objects, Schema schema) {
+    Oracle(World world, ObjectStore objects, ReadCache auditCache, Schema schema) {
         this.world = world;
         this.objects = objects;
         this.model = new TableModel(Question.positionsOf(schema, schema.keyColumns()));
-        this.auditor = new Auditor(world, objects, model, sabotaged::contains);
+        this.auditor = new Auditor(world, objects, auditCache, model, sabotaged::contains);
         this.paths = new RecordPaths(world);
     }
 
@@ -100,7 +100,8 @@ public final class Oracle implements StoreWatcher {
     }
 
     public boolean explains(TidemarkException error) {
-        return error instanceof DamagedObjectException damage && sabotaged.contains(damage.location());
+        return (error instanceof DamagedObjectException damage && sabotaged.contains(damage.location()))
+                || error.getMessage().contains(Violation.PLANNED);
     }
 
     public void judgeCommitted(Write write, long instant) {
@@ -169,9 +170,7 @@ public final class Oracle implements StoreWatcher {
 
     @Override
     public void stored(String location, byte[] bytes) {
-        if (!location.contains("/slots/")) {
-            return;
-        }
+
         long slot = Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
         if (slot <= slots) {
             world.reach(RarePath.TRIMMED_SLOT_WON_AGAIN);
@@ -189,7 +188,7 @@ public final class Oracle implements StoreWatcher {
     public void deleting(String location) {
         TableState state = state();
         world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
-        Violation.unless(!Locations.isUri(location), () -> "The user's own file " + location + " was deleted");
+
         Violation.unless(
                 !neededAt(state.instant()).contains(location),
                 () -> location + " was deleted, and a retained instant needs it");

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
@@ -36,12 +37,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A user's process. Everything that it is told goes past the oracle. */
+/** A user's process, and the table that it works on. Everything that it is told goes past the oracle. */
 public final class Client {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final Duration POLL = Duration.ofMillis(100);
@@ -52,11 +55,16 @@ public final class Client {
     private final SimulatedProcess process;
     private final ObjectStore store;
     private @Nullable Machine onlyServer;
-    private int names;
+    private final AtomicInteger names;
 
     Client(Cluster cluster, SimulatedProcess process) {
+        this(cluster, process, cluster.oracle(), new AtomicInteger());
+    }
+
+    private Client(Cluster cluster, SimulatedProcess process, Oracle oracle, AtomicInteger names) {
         this.cluster = cluster;
-        this.oracle = cluster.oracle();
+        this.oracle = oracle;
+        this.names = names;
         this.process = process;
         this.store = cluster.storeOf(process);
     }
@@ -76,6 +84,27 @@ public final class Client {
 
     public SimulatedProcess process() {
         return process;
+    }
+
+    public Oracle oracle() {
+        return oracle;
+    }
+
+    /** One try to create the table. Returns this process as a client of whichever table then has the name. */
+    public Client create(TableDefinition definition) {
+        TableState table = ask("create", (server, host) -> {
+            try {
+                return server.createTable(definition);
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.EXISTS) {
+                    throw e;
+                }
+                return server.table(definition.name());
+            }
+        });
+        Oracle ofTable = cluster.oracleOf(table.id());
+        ofTable.acknowledge(table.instant());
+        return new Client(cluster, process, ofTable, names);
     }
 
     /** Otherwise each request goes to a random server. */
@@ -101,7 +130,12 @@ public final class Client {
 
     public TableState table() {
         long floor = oracle.acknowledged();
-        TableState state = ask("table", (server, host) -> server.table(Cluster.TABLE));
+        TableState state =
+                ask("table", (server, host) -> server.table(oracle.state().name()));
+        if (!state.id().equals(oracle.state().id())) {
+            Violation.unless(oracle.state().header().dropped(), () -> "Two tables have the name " + state.name());
+            throw ErrorCode.UNAVAILABLE.error("The table has been made again");
+        }
         checkFresh(floor, state.instant());
         return state;
     }
@@ -110,8 +144,11 @@ public final class Client {
         if (command instanceof AbortIndex abort) {
             oracle.allowToFail(abort.index());
         }
-        long instant =
-                ask(command.getClass().getSimpleName(), (server, host) -> server.execute(Cluster.TABLE, command));
+        long instant = ask(
+                command.getClass().getSimpleName(),
+                (server, host) -> isOfMainTable()
+                        ? server.execute(Cluster.TABLE, command)
+                        : server.execute(oracle.state(), command));
         oracle.acknowledge(instant);
         return instant;
     }
@@ -129,12 +166,21 @@ public final class Client {
 
     /** Writes plain Parquet outside the table, as a program that knows nothing of indexes would. */
     public Cargo writeFile(Schema schema, List<Object[]> rows) {
-        String location = Cluster.LAKE + newName() + ".parquet";
+        return writeFile(newName(), schema, rows, store::put);
+    }
+
+    /** Replaces any file of that name. */
+    public Cargo writeFile(String name, Schema schema, List<Object[]> rows) {
+        return writeFile(name, schema, rows, cluster::putInLake);
+    }
+
+    private static Cargo writeFile(String name, Schema schema, List<Object[]> rows, BiConsumer<String, byte[]> put) {
+        String location = Cluster.LAKE + name + ".parquet";
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(schema.columns(), bytes);
         rows.forEach(writer::write);
         writer.finish(location);
-        store.put(location, bytes.toByteArray());
+        put.accept(location, bytes.toByteArray());
         return cargo(location, Cargo.Kind.FILE, rows, 0);
     }
 
@@ -205,7 +251,7 @@ public final class Client {
         Oracle.checkVerification(
                 oracle.model(),
                 index,
-                ask("verify", (server, host) -> server.reader(Cluster.TABLE).verify(index, null)));
+                ask("verify", (server, host) -> readerOn(server).verify(index, null)));
     }
 
     /** Waits until nothing is left, and fails the run if that takes a quarter of an hour. */
@@ -220,7 +266,7 @@ public final class Client {
 
     private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
         return ask("read", (server, host) -> {
-            TableReader reader = server.reader(Cluster.TABLE);
+            TableReader reader = readerOn(server);
             return Reply.drain(
                     question == null
                             ? reader.scan(options)
@@ -233,6 +279,15 @@ public final class Client {
         });
     }
 
+    /** The others go by id, since a late request would reach the next table of their name. */
+    private boolean isOfMainTable() {
+        return oracle.equals(cluster.oracle());
+    }
+
+    private TableReader readerOn(Server server) {
+        return isOfMainTable() ? server.reader(Cluster.TABLE) : server.reader(oracle.state());
+    }
+
     private void checkFresh(long floor, long instant) {
         Violation.unless(
                 instant >= floor,
@@ -241,7 +296,7 @@ public final class Client {
     }
 
     private String newName() {
-        return process.name() + "-" + names++;
+        return process.name() + "-" + names.getAndIncrement();
     }
 
     private static Cargo cargo(String name, Cargo.Kind kind, List<Object[]> rows, long basis) {

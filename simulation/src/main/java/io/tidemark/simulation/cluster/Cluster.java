@@ -10,6 +10,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.check.Oracles;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.Network;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The real servers and workers on a simulated network and store, with one table that an oracle watches. */
+/** The real servers and workers on a simulated network and store, with a main table and any others, each watched by an oracle. */
 public final class Cluster {
     public static final String TABLE = "events";
     static final String LAKE = "s3://lake/";
@@ -41,7 +42,7 @@ public final class Cluster {
     private final ObjectStore objects = new MemoryStore();
     private final TableDefinition table;
     private final Settings settings;
-    private final Oracle oracle;
+    private final Oracles oracles;
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
 
@@ -51,13 +52,13 @@ public final class Cluster {
         this.network = new Network(world, faults);
         this.table = new TableDefinition(TABLE, schema, retention);
         this.settings = settings;
-        this.oracle = new Oracle(world, objects, schema);
+        this.oracles = new Oracles(world, objects, TABLE, schema);
     }
 
     /** Starts the nodes, creates the table, and runs the world until the script ends. */
     public void run(int serverCount, int workerCount, int slots, Consumer<Client> script) {
-        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, 0)));
-        IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, slots)));
+        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, 0, Oddity.NONE)));
+        IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, slots, Oddity.NONE)));
         Client director = client("director");
         world.runUntil(director.process().launch(() -> {
             director.ask("create", (server, host) -> server.createTable(table));
@@ -65,6 +66,11 @@ public final class Cluster {
         }));
     }
 
+    public void addWorker(Oddity oddity, int slots) {
+        workers.add(new Machine(this, "worker-" + workers.size(), slots, oddity));
+    }
+
+    /** Of the main table. */
     public Client client(String name) {
         return new Client(this, newProcess(name));
     }
@@ -77,8 +83,18 @@ public final class Cluster {
         return faults;
     }
 
+    /** Of the main table. */
     public Oracle oracle() {
-        return oracle;
+        return oracles.main();
+    }
+
+    Oracle oracleOf(String tableId) {
+        return oracles.of(tableId);
+    }
+
+    /** With no faults, so that it cannot land after a later file at the same path. */
+    void putInLake(String location, byte[] bytes) {
+        objects.put(location, bytes);
     }
 
     public boolean stores(String location) {
@@ -95,7 +111,7 @@ public final class Cluster {
 
     /** The server that wrote the last fence, or the first if none has. */
     public Machine sequencer() {
-        String url = oracle.state().leader().url();
+        String url = oracle().state().leader().url();
         return url.isEmpty() ? servers.getFirst() : machine(url);
     }
 
@@ -104,16 +120,18 @@ public final class Cluster {
     }
 
     ObjectStore storeOf(SimulatedProcess process) {
-        return new RemoteStore(world, faults, network, objects, oracle, process);
+        return new RemoteStore(world, faults, network, objects, oracles, process);
     }
 
-    NodeContext contextOf(SimulatedProcess process) {
+    NodeContext contextOf(SimulatedProcess process, Oddity oddity) {
         // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
         ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
         Transport transport = new Transport() {
             @Override
             public byte[] call(String url, byte[] message, Duration timeout) {
-                return send(process, machine(url), "message", timeout, (server, host) -> server.handle(message));
+                return oddity.hear(
+                        message,
+                        send(process, machine(url), "message", timeout, (server, host) -> server.handle(message)));
             }
 
             @Override
@@ -122,7 +140,8 @@ public final class Cluster {
                 return network.send(process, call, timeout, () -> machine(url).receiveAsWorker(message));
             }
         };
-        return new NodeContext(process, storeOf(process), cache, transport, new CompositeMeterRegistry(), settings);
+        return new NodeContext(
+                process, oddity.viewOf(storeOf(process)), cache, transport, new CompositeMeterRegistry(), settings);
     }
 
     <T> T send(

@@ -9,6 +9,8 @@ import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +22,17 @@ public final class Machine {
     private final Cluster cluster;
     private final String name;
     private final int workerSlots;
+    private final Oddity oddity;
     private SimulatedProcess process;
     private Duration clockError = Duration.ZERO;
     private @Nullable Server server;
     private @Nullable Worker worker;
     private Runnable shutdown = () -> {};
-    private long checkedInstant;
+    private final Map<String, Long> checkedInstants = new HashMap<>();
 
     /** With no slots it is a server. */
-    Machine(Cluster cluster, String name, int workerSlots) {
+    Machine(Cluster cluster, String name, int workerSlots, Oddity oddity) {
+        this.oddity = oddity;
         this.cluster = cluster;
         this.name = name;
         this.workerSlots = workerSlots;
@@ -87,7 +91,7 @@ public final class Machine {
     }
 
     private void boot() {
-        NodeContext node = cluster.contextOf(process);
+        NodeContext node = cluster.contextOf(process, oddity);
         Runnable start;
         if (workerSlots == 0) {
             Server started = new Server(node, name, Cluster.IMPORTS);
@@ -97,7 +101,7 @@ public final class Machine {
                 started.handOver();
                 started.close();
             };
-            checkedInstant = 0;
+            checkedInstants.clear();
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {
             worker = new Worker(node.reachableAt(name), name, workerSlots);
@@ -112,10 +116,11 @@ public final class Machine {
     }
 
     private void checkHistory(TableState seen) {
+        long checkedInstant = checkedInstants.getOrDefault(seen.id(), 0L);
         if (seen.instant() != checkedInstant) {
             Violation.unless(seen.instant() > checkedInstant, () -> name + " went back to instant " + seen.instant());
-            checkedInstant = seen.instant();
-            cluster.oracle().checkServerState(name, seen);
+            checkedInstants.put(seen.id(), seen.instant());
+            cluster.oracleOf(seen.id()).checkServerState(name, seen);
         }
     }
 }

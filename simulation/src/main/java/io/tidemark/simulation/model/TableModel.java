@@ -17,6 +17,7 @@ public final class TableModel {
     private final List<Integer> keyPositions;
     private final TreeMap<Long, List<List<@Nullable Object>>> rowsByInstant = new TreeMap<>(Map.of(0L, List.of()));
     private final List<List<@Nullable Object>> everWritten = new ArrayList<>();
+    private final List<Cargo> files = new ArrayList<>();
     private final Map<String, Long> instantByRequest = new HashMap<>();
     private final Map<String, String> requestByCargo = new HashMap<>();
 
@@ -36,6 +37,9 @@ public final class TableModel {
             Violation.unless(
                     requestByCargo.putIfAbsent(cargo.name(), write.requestId()) == null,
                     () -> cargo.name() + " committed a second time, at " + instant);
+            if (cargo.kind() == Cargo.Kind.FILE) {
+                files.add(cargo);
+            }
             for (List<@Nullable Object> row : cargo.rows()) {
                 if (cargo.kind() == Cargo.Kind.DELETES) {
                     remove(rows, row);
@@ -72,6 +76,11 @@ public final class TableModel {
                 .findFirst()
                 .map(this::duplicatesAt)
                 .orElse(0L);
+    }
+
+    /** The users' files that were committed. */
+    public List<Cargo> files() {
+        return files;
     }
 
     /** Dead ones included, since a stale entry shows only when its value is asked for. */

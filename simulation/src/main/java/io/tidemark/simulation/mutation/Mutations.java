@@ -221,8 +221,49 @@ final class Mutations {
                             "!state.ledger().canStillCommit(upload)",
                             "!state.ledger().canStillCommit(upload) || upload.basis() < state.horizon()")));
 
-    static final List<Mutation> ALL =
-            Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP).flatMap(List::stream).toList();
+    private static final List<Mutation> NEIGHBOURS = List.of(
+            new Mutation(
+                    "cache-columns",
+                    "A cache key holds how its file was read",
+                    "Key the hashes of a file in debt by the file and the index's id",
+                    new Edit(
+                            "DebtScan", "List<Column> columns) implements CacheKey", "long index) implements CacheKey"),
+                    new Edit(
+                            "DebtScan",
+                            "new HashesKey(file.source(), index.columns())",
+                            "new HashesKey(file.source(), index.id())")),
+            new Mutation(
+                    "cache-file",
+                    "A cache key tells a new file from the one that was at its path",
+                    "Key those hashes by the path and the columns",
+                    new Edit(
+                            "DebtScan", "HashesKey(ParquetSource origin,", "HashesKey(io.tidemark.store.Slice origin,"),
+                    new Edit(
+                            "DebtScan",
+                            "new HashesKey(file.source(),",
+                            "new HashesKey(new io.tidemark.store.Slice(file.source().location(), 0, 0),")),
+            new Mutation(
+                    "other-workers",
+                    "A task that fails goes to the other workers",
+                    "Let the worker that failed it take it again, and no other",
+                    new Edit(
+                            "Attempts",
+                            "int place = placeInLine(seat, nowNanos);",
+                            "if (!failures.isEmpty()) return failures.containsKey(seat); int place = 0;")),
+            new Mutation(
+                    "second-look",
+                    "The server looks for itself at what a worker calls missing",
+                    "Take the workers' word",
+                    new Edit("SecondLook", "failure == null ||", "failure == null || store != null ||")),
+            new Mutation(
+                    "confirmed-damage",
+                    "A build fails on a data file only if the sequencer cannot read it either",
+                    "Take the workers' word",
+                    new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
+
+    static final List<Mutation> ALL = Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP, NEIGHBOURS)
+            .flatMap(List::stream)
+            .toList();
 
     private Mutations() {}
 }

@@ -25,35 +25,37 @@ final class Ending {
     private final Cluster cluster;
     private final Oracle oracle;
     private final Client client;
+    private final List<Oracle> tables;
     private Duration clockError = WORST_CLOCK_ERROR;
 
-    Ending(Cluster cluster, Client client) {
+    Ending(Cluster cluster, Client client, List<Oracle> neighbours) {
         this.cluster = cluster;
         this.oracle = cluster.oracle();
         this.client = client;
+        this.tables = Stream.concat(Stream.of(oracle), neighbours.stream()).toList();
     }
 
     void run() {
         cluster.world().note(() -> "all faults are healed");
         cluster.faults().heal();
         awaitIndexes();
-        oracle.auditEverything();
+        tables.forEach(Oracle::auditEverything);
         oracle.state().indexes().values().stream().filter(Index::ready).forEach(this::verifyAfterRepair);
 
         awaitNone("Garbage:", () -> {
             // Clocks race on, so that every retention passes, also from a time that a wrong clock left in the log.
             clockError = clockError.plus(WORST_CLOCK_ERROR);
             cluster.machines().forEach(machine -> machine.setClockError(clockError));
-            return garbage();
+            return tables.stream().flatMap(table -> garbageOf(table).stream()).toList();
         });
-        oracle.auditEverything();
+        tables.forEach(Oracle::auditEverything);
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
     }
 
     /** By now that includes every file that compaction has replaced. */
-    private List<String> garbage() {
+    private static List<String> garbageOf(Oracle oracle) {
         if (oracle.state().header().dropped()) {
             return oracle.garbage();
         }
@@ -68,7 +70,8 @@ final class Ending {
     private void awaitIndexes() {
         awaitNone(
                 "Indexes that are building or in debt:",
-                () -> oracle.state().indexes().values().stream()
+                () -> tables.stream()
+                        .flatMap(table -> table.state().indexes().values().stream())
                         .filter(index ->
                                 index.building() || !index.coverage().debt().isEmpty())
                         .map(Index::name)

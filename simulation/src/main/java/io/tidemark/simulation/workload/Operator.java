@@ -36,7 +36,7 @@ final class Operator {
     Operator(Cluster cluster, Client client) {
         this.client = client;
         this.dice = cluster.world().dice();
-        this.oracle = cluster.oracle();
+        this.oracle = client.oracle();
     }
 
     void step() {

@@ -3,6 +3,8 @@ package io.tidemark.simulation.workload;
 import io.tidemark.engine.Settings;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Oddity;
+import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.state.Retention;
@@ -12,20 +14,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One seed's story: a random table, cluster and crowd of users, some tens of seconds of faults, and a calm end. */
+/** One seed's story: random tables, a random cluster and crowd of users, some tens of seconds of faults, and a calm end. */
 public final class RandomRun {
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
     private final RowMaker rows;
+    private final Retention retention;
     private final List<Client> users = new ArrayList<>();
 
     public RandomRun(World world) {
         this.world = world;
         this.dice = world.dice();
         Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY);
-        Retention retention =
-                new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
+        retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
         world.note(() -> shape + " " + retention + " " + settings);
         this.cluster = new Cluster(world, shape.schema(), retention, settings);
@@ -57,6 +59,12 @@ public final class RandomRun {
 
     private void direct(Client director) {
         Nemesis nemesis = new Nemesis(cluster);
+        if (dice.chance(0.2)) {
+            cluster.addWorker(
+                    dice.among(Oddity.BLIND, Oddity.STALE_MOUNT, Oddity.SMALL_HEAP, Oddity.OTHER_VERSION),
+                    dice.between(1, 3));
+        }
+        List<Neighbour> neighbours = startNeighbours(dice.chance(0.15) ? dice.between(1, 2) : 0);
         if (dice.chance(0.4)) {
             Client importer = user("importer");
             importer.process().launch(() -> Client.succeeds(new Writer(importer, dice, rows, 1)::importFiles));
@@ -85,7 +93,24 @@ public final class RandomRun {
         director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
         // Users die in the middle of whatever they do. What they have sent may still arrive.
         users.forEach(user -> user.process().kill());
-        new Ending(cluster, director).run();
+        new Ending(
+                        cluster,
+                        director,
+                        neighbours.stream()
+                                .flatMap(one -> one.oracle().stream())
+                                .toList())
+                .run();
+    }
+
+    private List<Neighbour> startNeighbours(int count) {
+        List<Cargo> sharedFiles = new ArrayList<>();
+        List<Neighbour> neighbours = new ArrayList<>();
+        while (neighbours.size() < count) {
+            Client owner = user("neighbour-" + neighbours.size());
+            neighbours.add(new Neighbour(cluster, owner, rows, retention, sharedFiles));
+            repeat(owner, Duration.ofMillis(700), neighbours.getLast()::step);
+        }
+        return neighbours;
     }
 
     /** Keeps the debt above zero at the end of a backfill, so that the build has to close. */

@@ -27,7 +27,7 @@ final class Reader {
         this.client = client;
         this.world = cluster.world();
         this.dice = world.dice();
-        this.oracle = cluster.oracle();
+        this.oracle = client.oracle();
     }
 
     void step() {

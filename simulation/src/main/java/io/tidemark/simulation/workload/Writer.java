@@ -97,7 +97,7 @@ final class Writer {
         });
     }
 
-    private void commit(Write write) {
+    void commit(Write write) {
         try {
             while (!Client.succeeds(() -> client.commit(write)) && dice.chance(0.8)) {
                 client.process().sleep(RETRY_PAUSE);

@@ -55,7 +55,9 @@ public final class LogCapture implements SLF4JServiceProvider {
             Supplier<String> line = () -> level + " " + MessageFormatter.basicArrayFormat(pattern, arguments)
                     + (thrown == null ? "" : ": " + thrown);
             world.note(line);
-            if (level == Level.ERROR || (thrown != null && !(thrown instanceof TidemarkException))) {
+            world.reachIf(pattern.contains("is set aside"), RarePath.WORKER_SET_ASIDE);
+            boolean unexpected = level == Level.ERROR || (thrown != null && !(thrown instanceof TidemarkException));
+            if (unexpected && !line.get().contains(Violation.PLANNED)) {
                 world.fail(new Violation("A node logged " + line.get(), thrown));
             }
         }

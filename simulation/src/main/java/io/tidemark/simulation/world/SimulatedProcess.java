@@ -112,6 +112,11 @@ public final class SimulatedProcess implements Scheduler {
                 result.complete(work.get());
             } catch (TidemarkException | CancellationException expected) {
                 result.completeExceptionally(expected);
+            } catch (OutOfMemoryError e) {
+                if (!Violation.PLANNED.equals(e.getMessage())) {
+                    throw e;
+                }
+                result.completeExceptionally(e);
             }
         }));
         return result;

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A broken invariant. It is an error, so that no handler in the product takes it for a passing fault. */
 public final class Violation extends AssertionError {
+    /** In the message of an error that the simulation has thrown on purpose, and that a node may rightly log. */
+    public static final String PLANNED = "a planned fault";
+
     public Violation(String message) {
         super(message);
     }
