@@ -4,7 +4,6 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.iceberg.follow.IcebergSources;
@@ -19,6 +18,9 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.metrics.NodeMetrics;
+import io.tidemark.node.roster.Card;
+import io.tidemark.node.roster.Greetings;
+import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -114,6 +116,8 @@ public final class Node implements AutoCloseable {
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         Settings settings = scheduler.await(parsing);
         HttpTransport transport = scheduler.await(connecting);
+        Card card = options.levels.card(scheduler, name, options.role.serves() ? url : "");
+        transport.introduceAs(card.toHeader());
 
         StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
         ClusterStore cluster = storeWait.retrying(() -> scheduler.await(opening), () -> {
@@ -147,19 +151,26 @@ public final class Node implements AutoCloseable {
                 new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings).following(sources);
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
+        Runnable onceServing = () -> {};
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
-            Server server = new Server(context, url, imports, spool, Membership.UNKNOWN);
+            Roster roster = options.levels.roster(scheduler, card);
+            Server server = new Server(context, url, imports, spool, roster);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
             metrics.watch(server, url);
-            routes.addAll(BoundedReads.among(
-                    new ServerApi(context, server, transport, cluster.config(), imports, spool).routes(), scheduler));
+            metrics.watch(roster);
+            Greetings greetings = new Greetings(roster, transport, scheduler, server::serverUrls);
+            stops.push(greetings::close);
+            routes.addAll(greetings.listeningOn(BoundedReads.among(
+                    new ServerApi(context, server, transport, cluster.config(), imports, spool, roster).routes(),
+                    scheduler)));
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             server.warmUp();
             storeWait.until(server::start);
+            onceServing = greetings::start;
             handOver = server::handOver;
             needsServerWarmUp = server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
@@ -171,6 +182,7 @@ public final class Node implements AutoCloseable {
             worker.start();
         }
         http.serve(routes);
+        onceServing.run();
         LOG.info(
                 "{} is ready as {} at {}, on {}",
                 name,

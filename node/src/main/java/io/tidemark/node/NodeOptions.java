@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.node.http.Security;
+import io.tidemark.node.roster.LevelOptions;
 import io.tidemark.store.StoreConfig;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -99,6 +100,9 @@ public final class NodeOptions {
 
     @Mixin
     private SecurityOptions security = new SecurityOptions();
+
+    @Mixin
+    LevelOptions levels = new LevelOptions();
 
     private Map<String, String> environment = System.getenv();
 

@@ -89,7 +89,7 @@ class SecurityTest {
 
     @Test
     void workersExchangePiecesOverTlsWithTheToken() throws Exception {
-        Path keys = selfSignedKeyStore();
+        Path keys = cluster.selfSignedKeyStore(PASSWORD);
         String[] options = {
             "--tls-keystore", keys.toString(), "--tls-truststore", keys.toString(), "--set", "task_rows=16"
         };
@@ -119,7 +119,7 @@ class SecurityTest {
 
     @Test
     void nodesCallEachOtherOverTlsWithTheToken() throws Exception {
-        Path keys = selfSignedKeyStore();
+        Path keys = cluster.selfSignedKeyStore(PASSWORD);
         String[] tls = {"--tls-keystore", keys.toString(), "--tls-truststore", keys.toString()};
         String first = cluster.start("server", SECRETS, tls).url();
         String second = cluster.start("server", SECRETS, tls).url();
@@ -204,26 +204,5 @@ class SecurityTest {
         assertThat(table.get("/rows").rows()).isEmpty();
         table.post("/clean", "{'retain_seconds': 0}").ok();
         assertThat(secret.get("/rows").rows()).hasSize(1);
-    }
-
-    private Path selfSignedKeyStore() throws Exception {
-        Path keys = dir.resolve("keys.p12");
-        Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                .toString(),
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=test",
-                        "-ext",
-                        "SAN=ip:127.0.0.1",
-                        "-keystore",
-                        keys.toString(),
-                        "-storepass",
-                        PASSWORD)
-                .start();
-        assertThat(keytool.waitFor()).isZero();
-        return keys;
     }
 }

@@ -3,9 +3,14 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.node.http.Tls;
 import java.io.File;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -26,6 +31,9 @@ class StatusPageTest {
 
     private static ChromeDriver browser;
 
+    @TempDir
+    static Path downloads;
+
     @BeforeAll
     static void openBrowser() {
         assumeTrue(DRIVER.exists() || System.getenv("CI") != null, "Install Debian's chromium and chromium-driver");
@@ -44,6 +52,8 @@ class StatusPageTest {
                         "--disable-sync",
                         "--no-proxy-server")
                 .addArguments("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        options.setAcceptInsecureCerts(true);
+        options.setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
         browser = new ChromeDriver(
                 new ChromeDriverService.Builder().usingDriverExecutable(DRIVER).build(), options);
     }
@@ -74,7 +84,7 @@ class StatusPageTest {
             assertThat(browser.findElements(By.cssSelector("#plot .point"))).hasSize(1);
             assertThat(browser.findElements(By.cssSelector("#plot .build"))).hasSize(1);
 
-            cluster.start("worker", "--name", "hand");
+            Node worker = cluster.start("worker", Map.of(), "--name", "hand");
             expect("nodes", "sequencer", "hand");
             expect("indexes", "ready");
             find("00501");
@@ -84,6 +94,12 @@ class StatusPageTest {
             assertThat(browser.findElements(By.cssSelector("main img"))).isEmpty();
             find("nowhere");
             expect("answer", "Nothing matches");
+            find("00501 ");
+            expect("answer", "Nothing matches", "a space");
+            press("Find without it");
+            expect("answer", "1 row", "9007199254740993");
+            worker.close();
+            expect("gone", "hand", "worker");
             assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                     .noneMatch(entry -> entry.getMessage().contains(server.url()));
 
@@ -103,10 +119,92 @@ class StatusPageTest {
             type(By.id("token"), "wrong");
             expect("problem", "The token is wrong");
             assertThat(browser.getPageSource()).doesNotContain("private_table");
-            type(By.id("token"), "right");
+            type(By.id("token"), "ri’ght");
+            expect("problem", "plain ASCII");
+            type(By.id("token"), "“right” ");
             expect("tables", "private_table");
             assertThat(browser.getCurrentUrl()).doesNotContain("right");
         }
+    }
+
+    @Test
+    void pagesCountsAndDownloadsALookupOverTls(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            String keys = cluster.selfSignedKeyStore("password").toString();
+            Node secure = cluster.start(
+                    "both",
+                    Map.of("TIDEMARK_TLS_PASSWORD", "password"),
+                    "--tls-keystore",
+                    keys,
+                    "--tls-truststore",
+                    keys);
+            HttpClient client = HttpClient.newBuilder()
+                    .sslContext(Tls.trusting(Path.of(keys), "password".toCharArray()))
+                    .build();
+            Api table = new Api(client, secure.url(), Map.of())
+                    .createTable("many", "", "n int", "tag string", "note string");
+            table.write(IntStream.range(0, 250)
+                    .mapToObj(n -> n + ",a,=1+1\n")
+                    .collect(Collectors.joining("", "n,tag,note\n", "")));
+            table.buildIndex("by_tag", "tag");
+            browser.get(secure.url());
+            expect("indexes", "ready");
+            find("a");
+            expect("answer", "1 to 100 of 250 rows");
+            table.write("n,tag\n999,a\n");
+            press("Next");
+            expect("answer", "101 to 200 of 250 rows");
+            press("Next");
+            expect("answer", "201 to 250 of 250 rows");
+            press("Previous");
+            expect("answer", "101 to 200");
+            press("All 3 columns");
+            assertThat(browser.findElements(By.cssSelector("#answer .record dt")))
+                    .hasSize(3);
+            press("Download CSV");
+            File[] saved = Api.eventually()
+                    .until(
+                            () -> downloads.toFile().listFiles((_, name) -> name.endsWith(".csv")),
+                            files -> files.length == 1);
+            assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("249,a,'=1+1");
+        }
+    }
+
+    @Test
+    void worksBelowAProxysPathAndSaysWhenNothingComesBack(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Map<String, String> token = Map.of("TIDEMARK_TOKEN", "right");
+            Node first = cluster.start("server", token);
+            new Api(first.url())
+                    .with("Authorization", "Bearer right")
+                    .createTable("m", "", "n int")
+                    .write("n\n1\n");
+            Node second = cluster.start("server", token);
+            Api server = new Api(second.url()).with("Authorization", "Bearer right");
+            try (TestProxy proxy = new TestProxy("/ops/tidemark/", second.url())) {
+                browser.get(proxy.url());
+                expect("sign-in", "token");
+                type(By.id("token"), "right");
+                expect("takeover", "No takeover");
+                first.close();
+                expect("takeover", first.url() + " handed the table over, and " + second.url() + " took over");
+
+                server.createTable("a", "'key': ['other']", "other int");
+                expect("tables", "a");
+                expect("facts", "none");
+                server.table("m").delete("").ok();
+                expect("missing", "no table “m”");
+
+                proxy.freeze();
+                expect("problem", "has not answered for");
+                proxy.fail();
+                expect("problem", "status 502");
+            }
+        }
+    }
+
+    private static void press(String label) {
+        browser.findElement(By.xpath("//button[text()='" + label + "']")).click();
     }
 
     private static void find(String value) {

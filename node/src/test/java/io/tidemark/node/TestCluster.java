@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Nodes in this process, on real sockets and one folder store. */
@@ -36,11 +39,17 @@ final class TestCluster implements AutoCloseable {
     }
 
     Node start(String role, Map<String, String> environment, String... options) {
+        return start(role, environment, _ -> {}, options);
+    }
+
+    Node start(String role, Map<String, String> environment, Consumer<NodeOptions> adjust, String... options) {
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--role", role, "--store", store().toString(), "--allow", lake().toString()));
         arguments.addAll(List.of("--listen", "127.0.0.1:0", "--slots", "2", "--cache-mib", "64"));
         arguments.addAll(List.of("--dir", dir.resolve("node-" + nodes.size()).toString()));
-        nodes.add(Node.start(NodeOptions.parse(arguments).withEnvironment(environment)));
+        NodeOptions parsed = NodeOptions.parse(arguments).withEnvironment(environment);
+        adjust.accept(parsed);
+        nodes.add(Node.start(parsed));
         return nodes.getLast();
     }
 
@@ -60,6 +69,27 @@ final class TestCluster implements AutoCloseable {
                             }
                         },
                         _ -> true);
+    }
+
+    Path selfSignedKeyStore(String password) throws Exception {
+        Path keys = dir.resolve("keys.p12");
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=test",
+                        "-ext",
+                        "SAN=ip:127.0.0.1",
+                        "-keystore",
+                        keys.toString(),
+                        "-storepass",
+                        password)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        return keys;
     }
 
     void stopAll() {

@@ -9,6 +9,7 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.StoreConfig;
 import java.util.List;
@@ -21,9 +22,12 @@ public record ServerApi(
         HttpTransport transport,
         StoreConfig store,
         ImportPolicy imports,
-        Spool spool) {
+        Spool spool,
+        Roster roster) {
     public List<Route> routes() {
-        CommitLatencies latencies = new CommitLatencies();
+        CommitLatencies latencies = new CommitLatencies(name -> server.knownTables().stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst());
         return Stream.of(
                         new TableRoutes(context, server, imports).routes(),
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
@@ -34,7 +38,8 @@ public record ServerApi(
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
                                 .routes(),
-                        new StatusRoutes(server, transport, context.scheduler(), latencies).routes(),
+                        new NodeRoutes(server, transport, context.scheduler(), roster).routes(),
+                        new StatusRoutes(server, context.scheduler(), latencies).routes(),
                         List.of(
                                 Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store)
                                         .needing(Access.WRITE),

@@ -9,6 +9,7 @@ import io.tidemark.node.http.Json;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** How tables, indexes and events look in JSON. */
 record Views(Server server, boolean hasWorkers) {
@@ -51,6 +53,7 @@ record Views(Server server, boolean hasWorkers) {
             view.set(
                     "follows", FollowRoutes.view(following, server.source(table).lag()));
         }
+        view.set("last_takeover", takeover(table.leader().lastTakeover()));
         return view.set("indexes", indexes(table));
     }
 
@@ -87,6 +90,16 @@ record Views(Server server, boolean hasWorkers) {
                 .put("plan", index.lockTimes().planMillis())
                 .put("final", index.lockTimes().finalMillis());
         return view;
+    }
+
+    private static @Nullable ObjectNode takeover(Leader.@Nullable Takeover last) {
+        return last == null
+                ? null
+                : Json.object()
+                        .put("time", Instant.ofEpochMilli(last.timeMillis()).toString())
+                        .put("from", last.from())
+                        .put("to", last.to().isEmpty() ? null : last.to())
+                        .put("handed_over", last.handedOver());
     }
 
     static ObjectNode event(Event event) {

@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * between threads cost several times as much as the call itself, and far more on a busy machine.
  */
 public final class HttpTransport implements Transport, AutoCloseable {
+    /** Describes the calling node. */
+    public static final String CARD_HEADER = "Tidemark-Node";
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final String PATH = "/internal/v1/call";
     private static final String WORKER_PATH = "/internal/v1/piece";
@@ -59,6 +62,8 @@ public final class HttpTransport implements Transport, AutoCloseable {
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("call-deadlines").daemon().factory());
 
+    private volatile Optional<String> card = Optional.empty();
+
     public HttpTransport(Security security) {
         PoolingHttpClientConnectionManagerBuilder pool = PoolingHttpClientConnectionManagerBuilder.create()
                 .setDefaultConnectionConfig(CONNECTIONS)
@@ -68,6 +73,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
         client = HttpClients.createMinimal(pool.build());
         tokens = security.tokens();
         deadlines.setRemoveOnCancelPolicy(true);
+    }
+
+    public void introduceAs(String description) {
+        card = Optional.of(description);
     }
 
     /** The receiving end. */
@@ -100,6 +109,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
         HttpPost request = new HttpPost(url + path);
         request.setHeader(Protocol.HEADER, Protocol.VERSION);
+        card.ifPresent(description -> request.setHeader(CARD_HEADER, description));
         request.setEntity(new ByteArrayEntity(message, null));
         return send(url, request, timeout);
     }

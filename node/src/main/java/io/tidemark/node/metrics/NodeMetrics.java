@@ -10,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.node.roster.Roster;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.util.function.ToDoubleFunction;
@@ -36,6 +37,15 @@ public final class NodeMetrics implements AutoCloseable {
 
     public MeterRegistry registry() {
         return registry;
+    }
+
+    public void watch(Roster roster) {
+        Gauge.builder(
+                        "tidemark.servers",
+                        () -> roster.liveServers().stream().distinct().count())
+                .register(registry());
+        Gauge.builder("tidemark.feature.level.agreed", roster::agreedLevel).register(registry());
+        Gauge.builder("tidemark.feature.level.readable", roster::readableLevel).register(registry());
     }
 
     public void watch(CountingStore store, ReadCache cache) {

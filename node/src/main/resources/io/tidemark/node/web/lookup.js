@@ -1,10 +1,10 @@
 // @ts-check
-import { call, tablePath } from "./api.js";
-import { byId, count, element, grid, note, show } from "./view.js";
+import { answerTo } from "./answer.js";
+import { tablePath } from "./api.js";
+import { byId, element, note, show } from "./view.js";
 
 /** @typedef {{name: string, columns: string[], layout: string}} Choice */
 
-const MOST_ROWS = 100;
 const indexBox = /** @type {HTMLSelectElement} */ (byId("lookup-index"));
 const kindBox = /** @type {HTMLSelectElement} */ (byId("lookup-kind"));
 
@@ -42,39 +42,28 @@ function showInputs() {
   }
 }
 
-/**
- * @param {unknown} value
- * @returns {Node | string}
- */
-function cell(value) {
-  if (value === null) {
-    return element("span", { class: "quiet" }, "null");
-  }
-  return typeof value === "object" ? JSON.stringify(value) : String(value);
-}
+/** @type {() => HTMLInputElement[]} */
+const inputs = () => [...byId("lookup-values").querySelectorAll("input")];
 
-/** @returns {Promise<HTMLElement[]>} */
 async function ask() {
-  const values = [...byId("lookup-values").querySelectorAll("input")].map((input) => input.value);
-  while (kindBox.value === "prefix" && values.length > 1 && values.at(-1) === "") {
+  const values = inputs().map((input) => input.value);
+  while (values.length > 1 && values.at(-1) === "") {
     values.pop();
   }
   const path = `${tablePath(table)}/indexes/${encodeURIComponent(indexBox.value)}/lookup`;
-  /** @type {{instant: number, columns: {name: string}[], rows: Record<string, unknown>[], next?: string}} */
-  const answer = await call(path, { [kindBox.value]: values, limit: MOST_ROWS });
-  const names = answer.columns.map(({ name }) => name);
-  const rows = answer.rows.map((row) => names.map((name) => cell(row[name])));
-  const found = `${answer.next ? "The first " : ""}${count(rows.length)} ${rows.length === 1 ? "row" : "rows"}`;
-  return [note(`${found} at instant ${answer.instant}`), grid(names, rows, "Nothing matches.")];
+  const question = ++questions;
+  show("answer", note("Looking…"));
+  const content = await answerTo({ path, kind: kindBox.value, values, fileName: table }, (cleaned) => {
+    cleaned.forEach((value, i) => (inputs()[i].value = value));
+    ask();
+  });
+  if (question === questions) {
+    byId("answer").replaceChildren(...content);
+  }
 }
 
 indexBox.addEventListener("change", showInputs);
-byId("lookup").addEventListener("submit", async (event) => {
+byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  const question = ++questions;
-  show("answer", note("Looking…"));
-  const content = await ask().catch((error) => [element("p", { class: "problem" }, error.message)]);
-  if (question === questions) {
-    show("answer", ...content);
-  }
+  ask();
 });

@@ -518,20 +518,13 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [nodes]
+                required: [nodes, gone]
                 properties:
-                  nodes:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+                  gone:
+                    description: Those that this server stopped hearing from in the last day, the latest first
                     type: array
-                    items:
-                      type: object
-                      additionalProperties: false
-                      required: [name, role, up]
-                      properties:
-                        name: {type: string}
-                        role: {type: string, enum: [server, worker]}
-                        url: {type: string}
-                        up: {type: boolean}
-                        set_aside: {type: [string, "null"], description: Why a worker gets no tasks for now}
+                    items: {$ref: "#/components/schemas/Node"}
         default: {$ref: "#/components/responses/Error"}
   /v1/stats:
     get:
@@ -678,6 +671,14 @@ components:
         request_seconds: {$ref: "#/components/schemas/Long"}
         erase_seconds: {$ref: "#/components/schemas/Long"}
         feature_level: {type: integer}
+        last_takeover:
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            time: {type: string, format: date-time}
+            from: {type: string}
+            to: {type: [string, "null"]}
+            handed_over: {type: boolean, description: False if the old sequencer fell silent}
         instant: {$ref: "#/components/schemas/Long"}
         oldest_instant: {$ref: "#/components/schemas/Long"}
         files: {$ref: "#/components/schemas/Long"}
@@ -726,6 +727,20 @@ components:
           properties:
             plan: {type: [number, "null"]}
             final: {type: [number, "null"]}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [server, worker]}
+        url: {type: string}
+        up: {type: boolean}
+        set_aside: {type: [string, "null"], description: Why a worker gets no tasks for now}
+        release: {type: string}
+        feature_level: {type: integer}
+        first_heard: {type: string, format: date-time}
+        last_heard: {type: string, format: date-time}
     Event:
       type: object
       additionalProperties: false

@@ -87,3 +87,48 @@ export function bytes(value) {
   const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, value)) / 3));
   return `${(value / 1000 ** power).toFixed(power === 0 ? 0 : 1)} ${units[power]}`;
 }
+
+/** @type {(value: number, noun: string) => string} */
+export const plural = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+/** @type {(text: string) => HTMLElement} */
+export const problem = (text) => element("p", { class: "problem" }, text);
+
+/**
+ * With the day, unless that is today.
+ * @param {string} time
+ * @returns {string}
+ */
+export function moment(time) {
+  const date = new Date(time);
+  const today = date.toDateString() === new Date().toDateString();
+  return today ? clock(time) : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${clock(time)}`;
+}
+
+/**
+ * @param {number} seconds
+ * @returns {string}
+ */
+export function span(seconds) {
+  if (seconds < 90) {
+    return `${Math.ceil(seconds)} s`;
+  }
+  const minutes = Math.round(seconds / 60);
+  return minutes < 90 ? `${minutes} min` : `${count(Math.floor(minutes / 60))} h ${minutes % 60} min`;
+}
+
+/**
+ * It is disabled until its action has ended.
+ * @param {string} label
+ * @param {() => unknown} action
+ * @returns {HTMLElement}
+ */
+export function button(label, action) {
+  const made = /** @type {HTMLButtonElement} */ (element("button", { type: "button", class: "plain" }, label));
+  made.addEventListener("click", async () => {
+    made.disabled = true;
+    await action();
+    made.disabled = false;
+  });
+  return made;
+}

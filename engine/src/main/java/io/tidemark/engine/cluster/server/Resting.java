@@ -27,7 +27,9 @@ record Resting(Host host, Timeline timeline) {
     private static final int MISSED_BEATS = 3;
 
     static boolean mustStayOpen(TableState state) {
-        return !state.pins().isEmpty() || state.indexes().values().stream().anyMatch(Index::building);
+        return state.following() != null
+                || !state.pins().isEmpty()
+                || state.indexes().values().stream().anyMatch(Index::building);
     }
 
     /** A writer that commits every half minute should not pay for a takeover each time. */

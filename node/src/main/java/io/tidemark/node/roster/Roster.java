@@ -1,0 +1,117 @@
+package io.tidemark.node.roster;
+
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.server.Membership;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The nodes that have called this server. Workers poll every server, and servers greet each other, so that is all of them.
+ * No answer depends on it: a node that it missed stops at the first record that it cannot read.
+ */
+public final class Roster implements Membership {
+    private static final Duration SILENCE = Duration.ofSeconds(4);
+    private static final Duration GONE_REMEMBERED_FOR = Duration.ofDays(1);
+    private static final int MOST_GONE = 1000;
+
+    /** One life of a node. The times are this server's. */
+    public record Member(Card card, long firstHeardMillis, long lastHeardMillis, long lastHeardNanos) {}
+
+    private final Scheduler clock;
+    private final Card own;
+    private final int readableLevel;
+    private final Duration levelDelay;
+    private final Map<String, Member> byHeader = new ConcurrentHashMap<>();
+    private long listeningSinceNanos;
+    private volatile long reviewedNanos;
+    private volatile int agreedLevel = FeatureLevel.FIRST;
+    private volatile List<String> liveServers = List.of();
+
+    /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
+    Roster(Scheduler clock, Card own, int readableLevel, Duration levelDelay) {
+        this.clock = clock;
+        this.own = own;
+        this.readableLevel = readableLevel;
+        this.levelDelay = levelDelay;
+        this.reviewedNanos = clock.nanoTime();
+        this.listeningSinceNanos = reviewedNanos;
+    }
+
+    /** Returns whether this is a server that is new here. */
+    boolean heard(String header) {
+        Member known = byHeader.get(header);
+        long now = clock.nowMillis();
+        Card card = known == null ? Card.parse(header) : known.card();
+        byHeader.put(header, new Member(card, known == null ? now : known.firstHeardMillis(), now, clock.nanoTime()));
+        boolean newServer = known == null && card.serves();
+        if (newServer || card.level() < agreedLevel) {
+            review();
+        }
+        return newServer;
+    }
+
+    /** Called about once a second. */
+    synchronized void review() {
+        // A server that was frozen has heard nobody meanwhile, which says nothing of them.
+        if (clock.since(reviewedNanos).compareTo(SILENCE) > 0) {
+            listeningSinceNanos = clock.nanoTime();
+        }
+        reviewedNanos = clock.nanoTime();
+        List<Member> gone = gone();
+        for (int i = 0; i < gone.size(); i++) {
+            if (i >= MOST_GONE || silence(gone.get(i)).compareTo(GONE_REMEMBERED_FOR) > 0) {
+                byHeader.values().remove(gone.get(i));
+            }
+        }
+        liveServers = present().stream()
+                .map(Member::card)
+                .filter(Card::serves)
+                .map(Card::serverUrl)
+                .toList();
+        agreedLevel = clock.since(listeningSinceNanos).compareTo(levelDelay) < 0
+                ? FeatureLevel.FIRST
+                : byHeader.values().stream()
+                        .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
+                        .mapToInt(member -> member.card().level())
+                        .reduce(own.level(), Math::min);
+    }
+
+    public List<Member> present() {
+        return byHeader.values().stream().filter(this::isPresent).toList();
+    }
+
+    /** Those that have fallen silent, the latest first. */
+    public List<Member> gone() {
+        return byHeader.values().stream()
+                .filter(member -> !isPresent(member))
+                .sorted(Comparator.comparingLong(Member::lastHeardNanos).reversed())
+                .toList();
+    }
+
+    @Override
+    public List<String> liveServers() {
+        return liveServers;
+    }
+
+    @Override
+    public int readableLevel() {
+        return readableLevel;
+    }
+
+    @Override
+    public int agreedLevel() {
+        return agreedLevel;
+    }
+
+    private boolean isPresent(Member member) {
+        return silence(member).compareTo(SILENCE) < 0;
+    }
+
+    private Duration silence(Member member) {
+        return clock.since(member.lastHeardNanos());
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.node.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+    private static final Card OLD_WORKER = new Card("a", 1, "0.2.0", "wörker, one", "");
+    private static final Card NEW_SERVER = new Card("b", 2, "0.3.0", "other", "http://other");
+
+    private long seconds;
+    private final Roster roster =
+            new Roster(new Clock(), new Card("c", 2, "0.3.0", "own", "http://own"), 2, Duration.ofSeconds(60));
+
+    @Test
+    void theLevelWaitsForEveryNodeThatWasHeardLately() {
+        pass(59, NEW_SERVER);
+        assertThat(roster.agreedLevel())
+                .as("it has not listened for long enough")
+                .isEqualTo(1);
+        pass(100, NEW_SERVER, OLD_WORKER);
+        pass(59, NEW_SERVER);
+        assertThat(roster.agreedLevel()).isEqualTo(1);
+        pass(1, NEW_SERVER);
+        assertThat(roster.agreedLevel()).isEqualTo(2);
+        roster.heard(OLD_WORKER.toHeader());
+        assertThat(roster.agreedLevel()).isEqualTo(1);
+    }
+
+    @Test
+    void aServersOwnPauseIsNoSilenceOfOthers() {
+        pass(100, OLD_WORKER);
+        seconds += 600;
+        pass(1);
+        assertThat(roster.agreedLevel()).isEqualTo(1);
+    }
+
+    @Test
+    void aSilentNodeIsRememberedForADayWithItsTime() {
+        pass(10, NEW_SERVER, OLD_WORKER);
+        assertThat(roster.liveServers()).containsExactly("http://other");
+        pass(5, NEW_SERVER);
+        pass(5);
+        assertThat(roster.liveServers()).isEmpty();
+        assertThat(roster.gone()).extracting(Roster.Member::card).containsExactly(NEW_SERVER, OLD_WORKER);
+        assertThat(roster.gone()).extracting(Roster.Member::lastHeardMillis).containsExactly(15_000L, 10_000L);
+        pass(86_400);
+        assertThat(roster.gone()).isEmpty();
+    }
+
+    private void pass(int count, Card... calling) {
+        for (int i = 0; i < count; i++) {
+            seconds++;
+            List.of(calling).forEach(card -> roster.heard(card.toHeader()));
+            roster.review();
+        }
+    }
+
+    private final class Clock implements Scheduler {
+        @Override
+        public long nowMillis() {
+            return seconds * 1000;
+        }
+
+        @Override
+        public long nanoTime() {
+            return seconds * 1_000_000_000;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
