@@ -27,6 +27,8 @@ A client that plans on the server still copies its parent's manifest list when i
 without manifests gets a real list that names one missing manifest, whose file name says which option to set. An empty list
 would have worked for writers too, and would have shown every other reader an empty table with no error.
 
+That did not stop [incremental readers](incremental-iceberg-readers.md), which now have lists of their own.
+
 The server tells such clients by their version header. If that is wrong, the result is this error or a slow load, never a wrong
 row. Small tables always get manifests, so that trying metadata tables or `StaticTable` on a first table just works.
 
