@@ -53,35 +53,14 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Iceberg's Java client writes. */
-class JavaWriteTest {
+class JavaWriteTest extends WithJavaCatalog {
     private static final Schema SCHEMA = new Schema(
             Types.NestedField.optional(1, "id", Types.IntegerType.get()),
             Types.NestedField.optional(2, "v", Types.StringType.get()));
     private static final Map<String, String> KEYED = Map.of("tidemark.key", "id");
-
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-    static RESTCatalog catalog;
-
-    @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
-        catalog = StockClients.connect(cluster.url(0), Map.of());
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        catalog.close();
-        cluster.close();
-    }
 
     @Test
     void aCommitToAnOverloadedServerIsRepeatedAndLandsOnce() throws Exception {

@@ -3,10 +3,7 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
@@ -17,34 +14,12 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TestTables;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Registering a table of another catalog imports it. */
-class RegisterTest {
+class RegisterTest extends WithJavaCatalog {
     private static final Schema SCHEMA = new Schema(Types.NestedField.required(1, "id", Types.IntegerType.get()));
-
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-    static RESTCatalog catalog;
-
-    @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
-        catalog = StockClients.connect(cluster.url(0), Map.of());
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        catalog.close();
-        cluster.close();
-    }
 
     @Test
     void aTableComesWithItsRowsAndKeepsItsFiles() {

@@ -9,7 +9,6 @@ import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.PositionDeletes;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -33,42 +32,20 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The library calls of Flink's and Kafka Connect's committers, in orders that a real job seldom meets. */
-class StreamingWriteTest {
+class StreamingWriteTest extends WithJavaCatalog {
     private static final Schema SCHEMA = new Schema(
             Types.NestedField.required(1, "id", Types.IntegerType.get()),
             Types.NestedField.optional(2, "v", Types.StringType.get()));
 
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-    static RESTCatalog catalog;
-
     private final String name = "t" + UUID.randomUUID().toString().replace("-", "");
-
-    @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
-        catalog = StockClients.connect(cluster.url(0), Map.of());
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        catalog.close();
-        cluster.close();
-    }
 
     @ParameterizedTest
     @CsvSource({
