@@ -41,6 +41,7 @@ final class EngineMetrics {
             index(status.name().toLowerCase(Locale.ROOT), index -> index.status() == status ? 1 : 0);
         }
         index("rows.done", Index::rowsDone);
+        index("rows.merged", Index::rowsMerged);
         index("rows.planned", Index::rowsTotal);
         index("debt.files", index -> index.coverage().debt().size());
         index("runs", index -> index.coverage().runs().size());
