@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.engine.Audience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -9,7 +8,6 @@ import java.util.function.Supplier;
 final class ReadTrace {
     private static final int MAX_LINES = 200;
 
-    private final Audience audience = Audience.current();
     private final boolean explain;
     private final List<String> lines = new ArrayList<>();
     private long linesLeftOut;
@@ -45,9 +43,8 @@ final class ReadTrace {
         return candidates;
     }
 
-    /** Every read of an index or a file is noted, so this is where an abandoned answer ends. */
     synchronized void note(Supplier<String> line) {
-        audience.check();
+
         if (explain && lines.size() < MAX_LINES) {
             lines.add(line.get());
         } else if (explain) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.Audience;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.TableView;
@@ -35,7 +34,6 @@ public final class Verifier {
     /** The server holds a result for each, which grows with the table's files. */
     private static final int MOST_SURVEYS_AT_ONCE = 128;
 
-    private final Audience audience = Audience.current();
     private final TableView view;
     private final Index index;
     private final @Nullable Surveyors workers;
@@ -91,7 +89,7 @@ public final class Verifier {
     }
 
     private void tally(List<DataFile> group, FileSurvey.Found found) {
-        audience.check();
+
         int firstFile = Arrays.binarySearch(ids, group.getFirst().id());
         inData.addAll(found.fingerprints(), firstFile);
         for (int i = 0; i < group.size(); i++) {
@@ -170,7 +168,7 @@ public final class Verifier {
     }
 
     private void countDuplicates(List<long[]> sharingAHash) {
-        audience.check();
+
         if (duplicates != null) {
             duplicates.check(view.state(), ids, sharingAHash, this::live);
         }

@@ -42,24 +42,11 @@ final class ClientConnection {
     /** The look took the start of a pipelined request, which HTTP has the client send again after such a reply. */
     private static void closeAfterReply(Request request) {
         request.addHttpStreamWrapper(stream -> new HttpStream.Wrapper(stream) {
-            private volatile boolean announced;
 
             @Override
             public void prepareResponse(HttpFields.Mutable headers) {
                 headers.put(HttpFields.CONNECTION_CLOSE);
                 super.prepareResponse(headers);
-                announced = true;
-            }
-
-            @Override
-            public void succeeded() {
-                if (!announced) {
-                    request.getConnectionMetaData()
-                            .getConnection()
-                            .getEndPoint()
-                            .shutdownOutput();
-                }
-                super.succeeded();
             }
         });
     }

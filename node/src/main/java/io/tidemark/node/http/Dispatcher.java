@@ -114,7 +114,7 @@ final class Dispatcher extends Handler.Abstract {
             try {
                 Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply, visit);
                 checkQuery(route, exchange);
-                ClientWatch.during(exchange, _ -> visit.run(route.action(), exchange));
+                visit.run(route.action(), exchange);
             } catch (RuntimeException e) {
 
                 throw body.failure().isPresent() ? body.failure().get() : e;

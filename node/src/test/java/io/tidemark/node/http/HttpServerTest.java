@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.Audience;
+import io.tidemark.node.api.BoundedReads;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,10 @@ class HttpServerTest {
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @AutoClose
+    private final SystemScheduler scheduler = new SystemScheduler();
+
     private final Semaphore entered = new Semaphore(0);
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
     private final HttpServer server = new HttpServer(
@@ -105,17 +111,6 @@ class HttpServerTest {
                 Route.json("POST", "/sink", Lane.COMMIT, exchange -> {
                     entered.release();
                     return exchange.bodyBytes().length;
-                }),
-                Route.of("GET", "/silent", Lane.SCAN, _ -> {
-                    entered.release();
-                    try {
-                        while (!release.isDone()) {
-                            Audience.current().check();
-                            LockSupport.parkNanos(1_000_000);
-                        }
-                    } finally {
-                        entered.release();
-                    }
                 }),
                 HttpTransport.route(message -> message.length == 0 && hold() ? message : new byte[] {message[1]})));
     }
@@ -340,6 +335,18 @@ class HttpServerTest {
 
     @Test
     void aReadWithNothingToSendEndsWhenItsCallerLeaves() throws Exception {
+        Route silent = Route.of("GET", "/silent", Lane.SCAN, _ -> {
+            entered.release();
+            try {
+                while (!release.isDone()) {
+                    scheduler.betweenSteps();
+                    LockSupport.parkNanos(1_000_000);
+                }
+            } finally {
+                entered.release();
+            }
+        });
+        server.serve(BoundedReads.among(List.of(silent), scheduler));
         Socket caller = stall(1, "GET /silent HTTP/1.1", "Accept: */*").getFirst();
         assertThat(entered.tryAcquire(700, TimeUnit.MILLISECONDS)).isFalse();
 
