@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.api.BoundedReads;
+import io.tidemark.node.api.HealthRoute;
 import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,6 +153,7 @@ public final class Node implements AutoCloseable {
                 new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings).following(sources);
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
+        Supplier<Optional<String>> unfitness = Optional::empty;
         Runnable onceServing = () -> {};
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
@@ -172,6 +175,7 @@ public final class Node implements AutoCloseable {
             storeWait.until(server::start);
             onceServing = greetings::start;
             handOver = server::handOver;
+unfitness = server::unfitness;
             needsServerWarmUp = server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
         }
@@ -181,6 +185,7 @@ public final class Node implements AutoCloseable {
             stops.push(worker::close);
             worker.start();
         }
+        routes.add(new HealthRoute(cluster.health(), unfitness).route());
         http.serve(routes);
         onceServing.run();
         LOG.info(

@@ -25,8 +25,7 @@ public record ProcessRoutes(
 
     public List<Route> routes() {
         return List.of(
-                Route.json("GET", "/health", Lane.PROBE, _ -> Map.of("status", "ready"))
-                        .withoutToken(),
+                
                 Route.of("GET", "/metrics", Lane.CONTROL, this::scrape),
                 Route.json("GET", "/v1/stats", Lane.CONTROL, _ -> stats()));
     }

@@ -552,7 +552,8 @@ paths:
                 additionalProperties: false
                 required: [status]
                 properties:
-                  status: {type: string, const: ready}
+                  status: {type: string, enum: [ready, degraded]}
+                  problems: {type: array, items: {type: string}, description: The stores that are slow or are being passed over}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -73,7 +75,26 @@ public final class WatchedStore extends ForwardingStore {
         };
     }
 
-    /** How long a small write and a read take, or nothing if they fail. */
+    /** A full disk or a refused part shows long before the upload finishes. */
+@Override
+public Upload upload(String location) {
+ Upload upload = notingFailure(() -> super.upload(location));
+ return new Upload() {
+   @Override
+   public void write(byte[] bytes, int offset, int length) { send(bytes, offset, length); }
+
+   @Override
+   public CompletableFuture<?> send(byte[] bytes, int offset, int length) { return notingFailure(() -> upload.send(bytes, offset, length)); }
+
+   @Override
+   public void finish() { upload.finish(); }
+
+   @Override
+   public void close() { upload.close(); }
+ };
+}
+
+/** How long a small write and a read take, or nothing if they fail. */
     Optional<Duration> probe() {
         long startNanos = scheduler.nanoTime();
         try {
@@ -122,7 +143,17 @@ public final class WatchedStore extends ForwardingStore {
         };
     }
 
-    private void passCheck() {
+    /** For a step whose success proves nothing, since it may only have filled a buffer. */
+private <T> T notingFailure(Supplier<T> step) {
+ try {
+   return step.get();
+ } catch (TidemarkException e) {
+   if (e.code() == ErrorCode.UNAVAILABLE) { writes.failed(writes.begin(1), e.getMessage()); }
+   throw e;
+ }
+}
+
+private void passCheck() {
         Runnable check = unpassedCheck;
         if (check != null) {
             check.run();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Forward.class),
     @JsonSubTypes.Type(Message.Ping.class),
     @JsonSubTypes.Type(Message.Wake.class),
-    @JsonSubTypes.Type(Message.AskHashes.class),
+    @JsonSubTypes.Type(Message.TryStores.class),
+@JsonSubTypes.Type(Message.AskHashes.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class)
 })
@@ -34,7 +35,10 @@ public sealed interface Message {
     /** Asks the home of a sleeping table to become its sequencer. */
     record Wake(String tableId) implements Message {}
 
-    /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
+    /** Asks whether the receiver could take over from a server that these stores of the layout are failing. */
+record TryStores(List<Integer> stores) implements Message {}
+
+/** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
     record AskHashes(List<KeysRef> keySets) implements Message {}
 
     record Hashes(List<byte[]> sections) {}

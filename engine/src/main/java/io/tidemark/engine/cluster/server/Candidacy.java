@@ -1,5 +1,8 @@
 package io.tidemark.engine.cluster.server;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The time in which a server may take tables over: from when it can answer until it hands them on. Commits would wait for
  * a sequencer that is still warming up, while the records of its jobs made it look alive.
@@ -7,6 +10,7 @@ package io.tidemark.engine.cluster.server;
 final class Candidacy {
     private volatile boolean begun;
     private volatile boolean ended;
+private volatile @Nullable String unfitness;
 
     void begin() {
         begun = true;
@@ -17,6 +21,11 @@ final class Candidacy {
     }
 
     boolean stands() {
-        return begun && !ended;
-    }
+        return begun && !ended && unfitness == null;
+}
+
+void setUnfitness(@Nullable String reason) { unfitness = reason; }
+
+/** Why another server would do this one's work better, if one would. */
+Optional<String> unfitness() { return Optional.ofNullable(unfitness); }
 }

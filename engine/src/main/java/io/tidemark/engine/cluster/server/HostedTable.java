@@ -17,12 +17,14 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.store.health.Ailment;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class HostedTable implements TableSource {
     private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(10);
+private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     private final Host host;
     private final Scheduler scheduler;
@@ -216,20 +219,26 @@ final class HostedTable implements TableSource {
         Copies copies = new Copies(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
-                && host.lifetime().alive();
-        for (int tries = 1; ; tries++) {
+                && host.lifetime().alive() && outage(startNanos).isEmpty();
+for (int tries = 1; ; tries++) {
             try {
                 return attempt(copies.next(), inTime);
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
-                    throw e;
-                }
+ throw outage(startNanos).filter(_ -> e.code() == ErrorCode.UNAVAILABLE).map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.problem(), e)).orElse(e);
+}
             }
             scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
         }
     }
 
-    /** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
+    /** A command that may take hours does not wait that long for a store that is full or gone. */
+private Optional<Ailment> outage(long startNanos) {
+ return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0 ? Optional.empty()
+   : host.node().store().health().ailments().stream().filter(Ailment::crippling).findFirst();
+}
+
+/** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
     void drop(boolean keepFiles) {
         try {
             execute(new DropTable(keepFiles));

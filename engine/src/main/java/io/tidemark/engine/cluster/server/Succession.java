@@ -111,7 +111,7 @@ final class Succession {
     /** Called again and again by one thread. */
     void watch() {
         Leader leader = timeline.known().state().leader();
-        if (leader.epoch() == ownEpoch && leadership().isPresent()) {
+        if (leader.epoch() == ownEpoch && leadership().isPresent() && host.candidacy().unfitness().isEmpty()) {
             return;
         }
         resign();

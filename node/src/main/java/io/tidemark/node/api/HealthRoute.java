@@ -1,0 +1,35 @@
+package io.tidemark.node.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.store.health.Ailment;
+import io.tidemark.store.health.StoreHealth;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Tells a balancer whether to use this node. A store that can be passed over, and that fails every node alike, must not
+ * take them all out of service, so it only shows in the reply.
+ *
+ * @param unfitness why the node's server has stood down, if it has
+ */
+public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitness) {
+    public Route route() {
+        return Route.json("GET", "/health", Lane.PROBE, _ -> health()).withoutToken();
+    }
+
+    private ObjectNode health() {
+        List<Ailment> ailments = stores.ailments();
+        Optional<String> problem = ailments.stream().filter(Ailment::crippling).map(Ailment::problem).findFirst().or(unfitness);
+        if (problem.isPresent()) {
+            throw ErrorCode.UNAVAILABLE.error(problem.get());
+        }
+        return ailments.isEmpty()
+                ? Json.object().put("status", "ready")
+                : Json.object().put("status", "degraded").putPOJO("problems", ailments.stream().map(Ailment::problem).toList());
+    }
+}
