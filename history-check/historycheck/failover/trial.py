@@ -75,7 +75,7 @@ def _record(folder: Path, servers: list[str], data: str, options: Namespace) -> 
     finally:
         bench.terminate()
         for thread in threading.enumerate():
-            if thread is not threading.current_thread():
+            if thread is not threading.current_thread() and not thread.daemon:
                 thread.join()
         recorder.close()
     return dict(json.loads(("{}\n" + (folder / "bench.json").read_text()).splitlines()[-1]))

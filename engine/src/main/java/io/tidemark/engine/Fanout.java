@@ -57,7 +57,7 @@ public final class Fanout {
     }
 
     public boolean cold() {
-        return store.usefulParallelism() >= COLD_PARALLELISM;
+        return store.distance().usefulParallelism() >= COLD_PARALLELISM;
     }
 
     /** For work that only saves time. Nobody waits for it, or hears of its failure. */
@@ -78,7 +78,7 @@ public final class Fanout {
 
         // Half of what is free, so that the next lookup finds some too.
         synchronized int borrow(int wanted) {
-            int granted = Math.clamp(Math.ceilDiv(store.usefulParallelism() - busy, 2), 0, wanted);
+            int granted = Math.clamp(Math.ceilDiv(store.distance().usefulParallelism() - busy, 2), 0, wanted);
             busy += granted;
             return granted;
         }

@@ -35,7 +35,7 @@ public interface ObjectStore extends AutoCloseable {
 
     /** The bytes of each part, as windows on arrays. Lookups read this way, so a cache answers it where there is one. */
     default List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
-        return JoinedReads.DISTANT.read(this, excerpt.etag(), excerpt.parts(), scheduler);
+        return distance().reads().read(this, excerpt.etag(), excerpt.parts(), scheduler);
     }
 
     /** As {@link #readParts}, for one part of an extent. */
@@ -46,20 +46,7 @@ public interface ObjectStore extends AutoCloseable {
         return readParts(excerpt, scheduler).get(0).array();
     }
 
-    /** How many threads of lookups can usefully read at once. */
-    default int usefulParallelism() {
-        return 128;
-    }
-
-    /** Whether a read is quicker than a call to another node. */
-    default boolean isNear() {
-        return false;
-    }
-
-    /** Reads of less than this cost more for the request than for the bytes. */
-    default int worthwhileReadBytes() {
-        return 1 << 20;
-    }
+    default Distance distance() { return Distance.FAR; }
 
     default Place placeOf(String location) {
         return Place.WITH_INGEST;

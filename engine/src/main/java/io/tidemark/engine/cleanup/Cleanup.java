@@ -1,5 +1,7 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
@@ -48,12 +50,12 @@ public final class Cleanup {
         indexes.purgeRuns(effort);
         List<String> incoming = list(term.state().paths().incoming());
         voidAbandoned(incoming, retention, effort);
-        return mark(term.confirmedState(), incoming);
+        return mark(term.confirmedState(), incoming, effort);
     }
 
     /** Any durable state will do, however old. Leaves out the files of Iceberg clients. */
     public Doomed markAsOf(TableState state) {
-        return mark(state, List.of());
+        return mark(state, List.of(), Effort.BACKGROUND);
     }
 
     public void expire(Retention retention, long furthestHorizon, Effort effort) {
@@ -127,13 +129,20 @@ public final class Cleanup {
                 .toList();
     }
 
-    private Doomed mark(TableState state, List<String> incoming) {
+    /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
+private List<String> listUploads(TableState state, Effort effort) {
+ try {
+   return list(state.paths().uploads());
+ } catch (TidemarkException e) {
+   if (effort != Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE) { throw e; }
+   LOG.warn("The uploads of table {} wait for a later round of cleanup. {}", state.name(), e.getMessage());
+   return List.of();
+ }
+}
+
+private Doomed mark(TableState state, List<String> incoming, Effort effort) {
         Garbage garbage = new Garbage(state);
-        Stream<String> listed = Stream.of(
-                        state.paths().uploads(),
-                        state.paths().work(),
-                        state.paths().iceberg())
-                .flatMap(folder -> list(folder).stream());
+        Stream<String> listed = Stream.of(listUploads(state, effort), list(state.paths().work()), list(state.paths().iceberg())).flatMap(List::stream);
         return new Doomed(
                 state.instant(),
                 Stream.concat(listed, incoming.stream())

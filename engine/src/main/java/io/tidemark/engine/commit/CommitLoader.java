@@ -124,7 +124,7 @@ final class CommitLoader {
     }
 
     private void keepEntries(Slice slice, byte[] bytes) {
-        if (!node.store().isNear()) {
+        if (!node.store().distance().near()) {
             leader.entries().keep(slice, bytes);
         }
     }

@@ -67,10 +67,7 @@ public final class LaneStore extends ForwardingStore {
         return holder(excerpt.extent().location()).readParts(excerpt, readers);
     }
 
-    @Override
-    public int usefulParallelism() {
-        return inner.usefulParallelism();
-    }
+    
 
     @Override
     public void delete(List<String> locations) {

@@ -45,10 +45,7 @@ public final class PacedStore extends ForwardingStore {
         return throttle.pass(load, () -> inner.readParts(excerpt, scheduler));
     }
 
-    @Override
-    public int usefulParallelism() {
-        return inner.usefulParallelism();
-    }
+    
 
     @Override
     public Upload upload(String location) {

@@ -8,6 +8,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
 import io.tidemark.store.BulkReads;
+import io.tidemark.store.Distance;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -105,9 +106,7 @@ public final class SharedCacheStore extends ForwardingStore {
 
     /** Misses wait and hits compute, so many threads help only while there are misses. */
     @Override
-    public int usefulParallelism() {
-        return Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD);
-    }
+    public Distance distance() { return inner.distance().withParallelism(Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD)); }
 
     /** The other servers that share the cache at present. */
     public int peerCount() {

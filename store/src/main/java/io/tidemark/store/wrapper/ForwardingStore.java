@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.store.Distance;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
@@ -116,9 +117,7 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public int worthwhileReadBytes() {
-        return inner.worthwhileReadBytes();
-    }
+    public Distance distance() { return inner.distance(); }
 
     @Override
     public Place placeOf(String location) {

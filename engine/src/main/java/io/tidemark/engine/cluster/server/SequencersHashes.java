@@ -15,7 +15,7 @@ record SequencersHashes(Host host, Timeline timeline) implements FreshHashes {
 
     @Override
     public List<byte[]> sectionsOf(List<KeysRef> keySets) {
-        if (host.node().store().isNear()) {
+        if (host.node().store().distance().near()) {
             return NONE.sectionsOf(keySets);
         }
         String url = timeline.known().state().leader().url();

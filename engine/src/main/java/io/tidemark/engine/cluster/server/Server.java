@@ -57,7 +57,7 @@ private final Fitness fitness;
                 scratch,
                 new KeptHashes(),
                 new KeptEntries(),
-                new TaskBoard(node.scheduler(), node.store().isNear()),
+                new TaskBoard(node.scheduler(), node.store().distance().near()),
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
