@@ -175,7 +175,7 @@ public final class Node implements AutoCloseable {
             storeWait.until(server::start);
             onceServing = greetings::start;
             handOver = server::handOver;
-unfitness = server::unfitness;
+            unfitness = server::unfitness;
             needsServerWarmUp = server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
         }

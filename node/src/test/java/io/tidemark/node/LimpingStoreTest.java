@@ -17,7 +17,12 @@ class LimpingStoreTest {
     @Test
     void anUploadStoreThatIsAwayIsPassedOverAndShowsInHealth() throws IOException {
         try (TestCluster cluster = new TestCluster(dir)) {
-            Api server = cluster.start("both", "--upload-store", dir.resolve("one").toString(), "--upload-store", dir.resolve("two").toString());
+            Api server = cluster.start(
+                    "both",
+                    "--upload-store",
+                    dir.resolve("one").toString(),
+                    "--upload-store",
+                    dir.resolve("two").toString());
             Api table = server.createTable("t", "'key': ['n']", "n int");
             takeAway(dir.resolve("two"));
 
@@ -26,16 +31,24 @@ class LimpingStoreTest {
 
             assertThat(table.get("").ok().get("files").asInt()).isEqualTo(1);
             assertThat(table.get("/rows").rows()).hasSize(10);
-            Api.eventually().until(() -> server.get("/health").ok().path("problems").toString().contains("two"));
+            Api.eventually()
+                    .until(() -> server.get("/health")
+                            .ok()
+                            .path("problems")
+                            .toString()
+                            .contains("two"));
             bringBack(dir.resolve("two"));
-            Api.eventually().until(() -> server.get("/health").ok().get("status").asText().equals("ready"));
+            Api.eventually()
+                    .until(() ->
+                            server.get("/health").ok().get("status").asText().equals("ready"));
         }
     }
 
     @Test
     void aMainStoreThatTakesNoWritesFailsHealthUntilItDoes() throws IOException {
         try (TestCluster cluster = new TestCluster(dir)) {
-            Api server = cluster.start("server", "--log-store", dir.resolve("log").toString());
+            Api server =
+                    cluster.start("server", "--log-store", dir.resolve("log").toString());
             Api table = server.createTable("t", "", "n int");
             takeAway(cluster.store());
 

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Inputs that inflate, against one server that exits if its heap runs out. */
+/** Inputs that inflate, against a server and a worker that exit if their heaps run out. */
 class SmallHeapTest {
     private static final int MIB = 1 << 20;
     private static final List<Column> TEXT = List.of(new Column(1, "text", Type.Primitive.STRING, false));
@@ -50,7 +50,8 @@ class SmallHeapTest {
     @BeforeAll
     static void start() {
         cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
-                .workers(0)
+                .workers(1)
+                .workerHeapMib(400)
                 .serverHeapMib(320)
                 .allow(dir.resolve("lake").toString())
                 .build());
@@ -59,7 +60,7 @@ class SmallHeapTest {
 
     @AfterEach
     void itIsStillThere() {
-        server.get("/health").ok();
+        cluster.nodes().forEach(node -> new Api(node.url()).get("/health").ok());
     }
 
     @AfterAll
@@ -175,6 +176,26 @@ class SmallHeapTest {
             }
         }
         assertThat(files).hasSize(30).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSortedIndexOnHugeValuesThatBeginAlikeFailsWithTheReason() {
+        Api table = server.createTable("alike", "", "text string");
+        for (int i = 0; i < 2; i++) {
+            String end = "-" + i;
+            table.commit(
+                            "r" + i,
+                            table.upload(
+                                    "rows",
+                                    Api.PARQUET,
+                                    parquet(TEXT, IntStream.range(0, 40).mapToObj(row -> "x".repeat(MIB) + row + end))))
+                    .ok();
+        }
+
+        table.post("/indexes", "{'name': 'sorted', 'columns': ['text'], 'layout': 'sorted'}")
+                .ok();
+
+        assertThat(table.awaitOutcome("sorted").path("reason").asText()).contains("too long for a sorted index");
     }
 
     private static JsonNode ask(String what, JsonNode request) throws Exception {

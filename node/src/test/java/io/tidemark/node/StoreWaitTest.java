@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import java.io.IOException;
@@ -11,6 +13,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,19 @@ class StoreWaitTest {
             }
             store.stop(0);
         }
+    }
+
+    @Test
+    void aNodeWaitsWhileAFolderIsFull() {
+        List<String> notes = new ArrayList<>();
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            new StoreWait(scheduler, notes::add).until(() -> {
+                if (notes.isEmpty()) {
+                    throw ErrorCode.UNAVAILABLE.error("Cannot write", new IOException("No space left on device"));
+                }
+            });
+        }
+        assertThat(notes).hasSize(2).first().asString().contains("free space");
     }
 
     private HttpServer startStore() throws IOException {

@@ -10,7 +10,8 @@ package io.tidemark.store;
  */
 public record Distance(boolean near, int usefulParallelism, int worthwhileReadBytes, JoinedReads reads) {
     /** It answers in microseconds, as a local folder does. More threads would only fight over the cores. */
-    public static final Distance NEAR = new Distance(true, Math.max(1, Runtime.getRuntime().availableProcessors() / 2), 32 << 10, new JoinedReads(16 << 10, 1));
+    public static final Distance NEAR = new Distance(
+            true, Math.max(1, Runtime.getRuntime().availableProcessors() / 2), 32 << 10, new JoinedReads(16 << 10, 1));
 
     public static final Distance FAR = new Distance(false, 128, 1 << 20, JoinedReads.DISTANT);
 

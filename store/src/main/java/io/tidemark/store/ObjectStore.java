@@ -46,7 +46,9 @@ public interface ObjectStore extends AutoCloseable {
         return readParts(excerpt, scheduler).get(0).array();
     }
 
-    default Distance distance() { return Distance.FAR; }
+    default Distance distance() {
+        return Distance.FAR;
+    }
 
     default Place placeOf(String location) {
         return Place.WITH_INGEST;

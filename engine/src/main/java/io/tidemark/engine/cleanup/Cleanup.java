@@ -130,19 +130,25 @@ public final class Cleanup {
     }
 
     /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
-private List<String> listUploads(TableState state, Effort effort) {
- try {
-   return list(state.paths().uploads());
- } catch (TidemarkException e) {
-   if (effort != Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE) { throw e; }
-   LOG.warn("The uploads of table {} wait for a later round of cleanup. {}", state.name(), e.getMessage());
-   return List.of();
- }
-}
+    private List<String> listUploads(TableState state, Effort effort) {
+        try {
+            return list(state.paths().uploads());
+        } catch (TidemarkException e) {
+            if (effort != Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            LOG.warn("The uploads of table {} wait for a later round of cleanup. {}", state.name(), e.getMessage());
+            return List.of();
+        }
+    }
 
-private Doomed mark(TableState state, List<String> incoming, Effort effort) {
+    private Doomed mark(TableState state, List<String> incoming, Effort effort) {
         Garbage garbage = new Garbage(state);
-        Stream<String> listed = Stream.of(listUploads(state, effort), list(state.paths().work()), list(state.paths().iceberg())).flatMap(List::stream);
+        Stream<String> listed = Stream.of(
+                        listUploads(state, effort),
+                        list(state.paths().work()),
+                        list(state.paths().iceberg()))
+                .flatMap(List::stream);
         return new Doomed(
                 state.instant(),
                 Stream.concat(listed, incoming.stream())

@@ -2,10 +2,12 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
@@ -23,6 +25,9 @@ import java.util.Map;
  * commit is {@linkplain Scheduler#bound bounded}.
  */
 final class FileParts {
+    /** A hash and a compressed key, each held twice while the key set is sealed. */
+    private static final long BYTES_PER_KEY = 48;
+
     /** An import may name 400,000 files, and each waits for two small requests. */
     private static final int PARALLEL_FOOTERS = 256;
     /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
@@ -73,6 +78,14 @@ final class FileParts {
 
     private KeysRef storeKeys(ParquetSource source) {
         node.scheduler().betweenSteps();
+        return HeapGate.during(
+                node.scheduler(),
+                BYTES_PER_KEY * source.rows(),
+                "the record keys of " + source.location(),
+                () -> readAndStoreKeys(source));
+    }
+
+    private KeysRef readAndStoreKeys(ParquetSource source) {
         KeySetBuilder keys = new KeySetBuilder();
         try {
             node.parquet().open(source).readKeys(table.schema().keyColumns(), keys::add);
@@ -80,16 +93,13 @@ final class FileParts {
             throw invalid(unreadable);
         }
         byte[] bytes = keys.finish();
-        String location = newLocation("keys");
+        String location = new Output(new TablePaths(table.id()).upload(upload, ""))
+                .names(node, "keys")
+                .get();
         node.store().put(location, bytes);
         KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
         leader.hashes().keep(stored, bytes);
         return stored;
-    }
-
-    private String newLocation(String extension) {
-        return new TablePaths(table.id())
-                .upload(upload, extension + "-" + node.scheduler().uniqueName());
     }
 
     /** A file that is not in the table yet is the caller's input, not damage to the table. */

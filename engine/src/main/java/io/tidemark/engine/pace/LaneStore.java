@@ -67,8 +67,6 @@ public final class LaneStore extends ForwardingStore {
         return holder(excerpt.extent().location()).readParts(excerpt, readers);
     }
 
-    
-
     @Override
     public void delete(List<String> locations) {
         Map<Boolean, List<String>> areApart =

@@ -45,8 +45,6 @@ public final class PacedStore extends ForwardingStore {
         return throttle.pass(load, () -> inner.readParts(excerpt, scheduler));
     }
 
-    
-
     @Override
     public Upload upload(String location) {
         Upload upload = super.upload(location);

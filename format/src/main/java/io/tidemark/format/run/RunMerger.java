@@ -69,7 +69,8 @@ public final class RunMerger {
     /** More than the least only where that spares costly requests. */
     private int readBudget(int inputs) {
         long ample = Math.max(
-                limits.mergeReadBytes() / LEAST_SHARE_OF_READ_BYTES, 2L * inputs * store.distance().worthwhileReadBytes());
+                limits.mergeReadBytes() / LEAST_SHARE_OF_READ_BYTES,
+                2L * inputs * store.distance().worthwhileReadBytes());
         return (int) Math.min(ample, limits.mergeReadBytes());
     }
 

@@ -24,12 +24,20 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
 
     private ObjectNode health() {
         List<Ailment> ailments = stores.ailments();
-        Optional<String> problem = ailments.stream().filter(Ailment::crippling).map(Ailment::problem).findFirst().or(unfitness);
+        Optional<String> problem = ailments.stream()
+                .filter(Ailment::crippling)
+                .map(Ailment::problem)
+                .findFirst()
+                .or(unfitness);
         if (problem.isPresent()) {
             throw ErrorCode.UNAVAILABLE.error(problem.get());
         }
         return ailments.isEmpty()
                 ? Json.object().put("status", "ready")
-                : Json.object().put("status", "degraded").putPOJO("problems", ailments.stream().map(Ailment::problem).toList());
+                : Json.object()
+                        .put("status", "degraded")
+                        .putPOJO(
+                                "problems",
+                                ailments.stream().map(Ailment::problem).toList());
     }
 }

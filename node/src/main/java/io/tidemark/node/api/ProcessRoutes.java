@@ -25,7 +25,6 @@ public record ProcessRoutes(
 
     public List<Route> routes() {
         return List.of(
-                
                 Route.of("GET", "/metrics", Lane.CONTROL, this::scrape),
                 Route.json("GET", "/v1/stats", Lane.CONTROL, _ -> stats()));
     }

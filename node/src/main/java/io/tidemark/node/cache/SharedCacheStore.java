@@ -106,7 +106,10 @@ public final class SharedCacheStore extends ForwardingStore {
 
     /** Misses wait and hits compute, so many threads help only while there are misses. */
     @Override
-    public Distance distance() { return inner.distance().withParallelism(Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD)); }
+    public Distance distance() {
+        return inner.distance()
+                .withParallelism(Runtime.getRuntime().availableProcessors() + (int) (missRate * PARALLELISM_WHEN_COLD));
+    }
 
     /** The other servers that share the cache at present. */
     public int peerCount() {

@@ -76,25 +76,33 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     /** A full disk or a refused part shows long before the upload finishes. */
-@Override
-public Upload upload(String location) {
- Upload upload = notingFailure(() -> super.upload(location));
- return new Upload() {
-   @Override
-   public void write(byte[] bytes, int offset, int length) { send(bytes, offset, length); }
+    @Override
+    public Upload upload(String location) {
+        Upload upload = notingFailure(() -> super.upload(location));
+        return new Upload() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                send(bytes, offset, length);
+            }
 
-   @Override
-   public CompletableFuture<?> send(byte[] bytes, int offset, int length) { return notingFailure(() -> upload.send(bytes, offset, length)); }
+            @Override
+            public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
+                return notingFailure(() -> upload.send(bytes, offset, length));
+            }
 
-   @Override
-   public void finish() { upload.finish(); }
+            @Override
+            public void finish() {
+                upload.finish();
+            }
 
-   @Override
-   public void close() { upload.close(); }
- };
-}
+            @Override
+            public void close() {
+                upload.close();
+            }
+        };
+    }
 
-/** How long a small write and a read take, or nothing if they fail. */
+    /** How long a small write and a read take, or nothing if they fail. */
     Optional<Duration> probe() {
         long startNanos = scheduler.nanoTime();
         try {
@@ -144,16 +152,18 @@ public Upload upload(String location) {
     }
 
     /** For a step whose success proves nothing, since it may only have filled a buffer. */
-private <T> T notingFailure(Supplier<T> step) {
- try {
-   return step.get();
- } catch (TidemarkException e) {
-   if (e.code() == ErrorCode.UNAVAILABLE) { writes.failed(writes.begin(1), e.getMessage()); }
-   throw e;
- }
-}
+    private <T> T notingFailure(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+                writes.failed(writes.begin(1), e.getMessage());
+            }
+            throw e;
+        }
+    }
 
-private void passCheck() {
+    private void passCheck() {
         Runnable check = unpassedCheck;
         if (check != null) {
             check.run();

@@ -117,7 +117,9 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public Distance distance() { return inner.distance(); }
+    public Distance distance() {
+        return inner.distance();
+    }
 
     @Override
     public Place placeOf(String location) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Ping.class),
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
-@JsonSubTypes.Type(Message.AskHashes.class),
+    @JsonSubTypes.Type(Message.AskHashes.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class)
 })
@@ -36,9 +36,9 @@ public sealed interface Message {
     record Wake(String tableId) implements Message {}
 
     /** Asks whether the receiver could take over from a server that these stores of the layout are failing. */
-record TryStores(List<Integer> stores) implements Message {}
+    record TryStores(List<Integer> stores) implements Message {}
 
-/** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
+    /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
     record AskHashes(List<KeysRef> keySets) implements Message {}
 
     record Hashes(List<byte[]> sections) {}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Candidacy {
     private volatile boolean begun;
     private volatile boolean ended;
-private volatile @Nullable String unfitness;
+    private volatile @Nullable String unfitness;
 
     void begin() {
         begun = true;
@@ -22,10 +22,14 @@ private volatile @Nullable String unfitness;
 
     boolean stands() {
         return begun && !ended && unfitness == null;
-}
+    }
 
-void setUnfitness(@Nullable String reason) { unfitness = reason; }
+    void setUnfitness(@Nullable String reason) {
+        unfitness = reason;
+    }
 
-/** Why another server would do this one's work better, if one would. */
-Optional<String> unfitness() { return Optional.ofNullable(unfitness); }
+    /** Why another server would do this one's work better, if one would. */
+    Optional<String> unfitness() {
+        return Optional.ofNullable(unfitness);
+    }
 }

@@ -53,7 +53,8 @@ final class Fitness {
         try {
             fitter = recent.isEmpty() ? fitter : findFitter();
         } finally {
-            String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url).orElse(null);
+            String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
+                    .orElse(null);
             if (reason != null && host.candidacy().unfitness().isEmpty()) {
                 LOG.warn("This server gives up its tables. {}", reason);
             }
@@ -64,12 +65,16 @@ final class Fitness {
 
     /** The reply to {@link Message.TryStores}. */
     boolean canUse(List<Integer> stores) {
-        return host.candidacy().stands() && health.ailments().isEmpty() && stores.stream().allMatch(health::isQuick);
+        return host.candidacy().stands()
+                && health.ailments().isEmpty()
+                && stores.stream().allMatch(health::isQuick);
     }
 
     private Optional<String> findFitter() {
-        Message question = new Message.TryStores(recent.stream().map(Ailment::store).toList());
-        List<String> others = new ServerDirectory(host.node().store()).urls().stream().filter(url -> !url.equals(host.url())).toList();
+        Message question =
+                new Message.TryStores(recent.stream().map(Ailment::store).toList());
+        List<String> others = new ServerDirectory(host.node().store())
+                .urls().stream().filter(url -> !url.equals(host.url())).toList();
         return scheduler.map(others, others.size(), url -> Optional.of(url).filter(_ -> agrees(url, question))).stream()
                 .flatMap(Optional::stream)
                 .findFirst();
@@ -81,7 +86,8 @@ final class Fitness {
             if (table.timeline().loaded() && !table.dropped()) {
                 Leader leader = table.known().leader();
                 if (leader.asleep() ? table.summons().pending() : leader.url().equals(host.url())) {
-                    scheduler.fork(() -> agrees(url, new Message.Wake(table.known().id())));
+                    scheduler.fork(
+                            () -> agrees(url, new Message.Wake(table.known().id())));
                 }
             }
         }

@@ -36,7 +36,7 @@ final class HostedTable implements TableSource {
     private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
     private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(10);
-private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     private final Host host;
     private final Scheduler scheduler;
@@ -219,26 +219,33 @@ private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
         Copies copies = new Copies(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
-                && host.lifetime().alive() && outage(startNanos).isEmpty();
-for (int tries = 1; ; tries++) {
+                && host.lifetime().alive()
+                && outage(startNanos).isEmpty();
+        for (int tries = 1; ; tries++) {
             try {
                 return attempt(copies.next(), inTime);
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
- throw outage(startNanos).filter(_ -> e.code() == ErrorCode.UNAVAILABLE).map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.problem(), e)).orElse(e);
-}
+                    throw outage(startNanos)
+                            .filter(_ -> e.code() == ErrorCode.UNAVAILABLE)
+                            .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.problem(), e))
+                            .orElse(e);
+                }
             }
             scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
         }
     }
 
     /** A command that may take hours does not wait that long for a store that is full or gone. */
-private Optional<Ailment> outage(long startNanos) {
- return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0 ? Optional.empty()
-   : host.node().store().health().ailments().stream().filter(Ailment::crippling).findFirst();
-}
+    private Optional<Ailment> outage(long startNanos) {
+        return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0
+                ? Optional.empty()
+                : host.node().store().health().ailments().stream()
+                        .filter(Ailment::crippling)
+                        .findFirst();
+    }
 
-/** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
+    /** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
     void drop(boolean keepFiles) {
         try {
             execute(new DropTable(keepFiles));

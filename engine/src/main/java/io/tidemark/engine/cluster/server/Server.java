@@ -40,7 +40,7 @@ public final class Server implements AutoCloseable {
     private final Host host;
     private final ServerDirectory directory;
     private final HostedTables tables;
-private final Fitness fitness;
+    private final Fitness fitness;
     private final TableMaker maker;
 
     /** A server with no disk of its own. */
@@ -63,7 +63,7 @@ private final Fitness fitness;
                 new Placement(url, membership),
                 new Naming(node));
         this.tables = new HostedTables(host);
-this.fitness = new Fitness(host, tables);
+        this.fitness = new Fitness(host, tables);
         this.maker = new TableMaker(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
@@ -79,7 +79,7 @@ this.fitness = new Fitness(host, tables);
             }
         });
         host.lifetime().repeat("Judging the stores", Fitness.INTERVAL, fitness::review);
-host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
+        host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
         host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
     }
@@ -230,9 +230,11 @@ host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review)
     }
 
     /** Why this server has stood down, if it has. */
-public Optional<String> unfitness() { return host.candidacy().unfitness(); }
+    public Optional<String> unfitness() {
+        return host.candidacy().unfitness();
+    }
 
-public TaskBoard board() {
+    public TaskBoard board() {
         return host.board();
     }
 
@@ -248,7 +250,7 @@ public TaskBoard board() {
                 tables.alreadyHosted(forward.tableId())
                         .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
             case Message.TryStores question -> fitness.canUse(question.stores());
-case Message.Ping ping ->
+            case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).succession().vouch();
             case Message.Wake wake -> {
                 tables.open(wake.tableId()).summons().callHere();

@@ -111,7 +111,9 @@ final class Succession {
     /** Called again and again by one thread. */
     void watch() {
         Leader leader = timeline.known().state().leader();
-        if (leader.epoch() == ownEpoch && leadership().isPresent() && host.candidacy().unfitness().isEmpty()) {
+        if (leader.epoch() == ownEpoch
+                && leadership().isPresent()
+                && host.candidacy().unfitness().isEmpty()) {
             return;
         }
         resign();

@@ -50,7 +50,8 @@ class FitnessTest {
         }
 
         @Override
-protected ObjectStore holder(String location) { if (cut) {
+        protected ObjectStore holder(String location) {
+            if (cut) {
                 throw ErrorCode.UNAVAILABLE.error("503");
             }
             return inner;
@@ -72,7 +73,7 @@ protected ObjectStore holder(String location) { if (cut) {
     private final ObjectStore objects = new MemoryStore();
     private final Map<String, Link> links = Map.of("a", new Link(), "b", new Link());
     private final Map<String, Link> uploadLinks = Map.of("a", new Link(), "b", new Link());
-private final Map<String, Server> servers = new ConcurrentHashMap<>();
+    private final Map<String, Server> servers = new ConcurrentHashMap<>();
     private TableSpec table;
     private String first;
 
@@ -80,7 +81,9 @@ private final Map<String, Server> servers = new ConcurrentHashMap<>();
     void start() {
         links.forEach(this::startServer);
         Schema schema = Schemas.create(List.of(new ColumnDefinition("n", "long", false)), List.of());
-        table = servers.get("a").createTable(new TableDefinition("t", schema, Retention.DEFAULT)).spec();
+        table = servers.get("a")
+                .createTable(new TableDefinition("t", schema, Retention.DEFAULT))
+                .spec();
         commit("a");
         first = sequencer();
     }
@@ -105,7 +108,8 @@ private final Map<String, Server> servers = new ConcurrentHashMap<>();
     void aSequencerWhoseLogPutsAloneTakeSecondsGivesUpTheTable() {
         links.get(first).logPutTime = Duration.ofSeconds(4);
 
-        await().atMost(Duration.ofMinutes(1)).until(() -> commit(first) > 0 && !sequencer().equals(first));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> commit(first) > 0 && !sequencer().equals(first));
     }
 
     @Test
@@ -121,7 +125,8 @@ private final Map<String, Server> servers = new ConcurrentHashMap<>();
     void onAFullStoreNobodyStandsDownAndCleanupEndsWithTheReason() {
         links.values().forEach(link -> link.full = true);
 
-        assertThatThrownBy(() -> servers.get(first).execute("t", new Clean(0L, false))).hasMessageContaining("No space left");
+        assertThatThrownBy(() -> servers.get(first).execute("t", new Clean(0L, false)))
+                .hasMessageContaining("No space left");
         assertThat(servers.values()).allMatch(server -> server.unfitness().isEmpty());
 
         links.values().forEach(link -> link.full = false);
@@ -131,23 +136,36 @@ private final Map<String, Server> servers = new ConcurrentHashMap<>();
     private void startServer(String url, Link link) {
         WatchedStore watched = new WatchedStore(link, scheduler, null);
         WatchedStore uploads = new WatchedStore(uploadLinks.get(url), scheduler, null);
-StoreHealth health = new ClusterHealth(scheduler, List.of(watched, uploads), List.of(), List.of(watched), _ -> watched);
+        StoreHealth health =
+                new ClusterHealth(scheduler, List.of(watched, uploads), List.of(), List.of(watched), _ -> watched);
         ObjectStore store = new ForwardingStore(watched) {
-@Override
-protected ObjectStore holder(String location) { return location.contains("/uploads/") ? uploads : inner; }
+            @Override
+            protected ObjectStore holder(String location) {
+                return location.contains("/uploads/") ? uploads : inner;
+            }
 
             @Override
             public StoreHealth health() {
                 return health;
             }
         };
-        NodeContext node = new NodeContext(scheduler, store, new ReadCache(scheduler, 0), (to, message, _) -> servers.get(to).handle(message), new SimpleMeterRegistry(), Settings.DEFAULT);
+        NodeContext node = new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, 0),
+                (to, message, _) -> servers.get(to).handle(message),
+                new SimpleMeterRegistry(),
+                Settings.DEFAULT);
         servers.put(url, new Server(node, url, new ImportPolicy(List.of(), List.of())));
         servers.get(url).start();
     }
 
     private long commit(String through) {
-        String part = new PartWriter(objects, scheduler).write(table, PartKind.ROWS, List.<Object[]>of(new Object[] {1L}).iterator());
+        String part = new PartWriter(objects, scheduler)
+                .write(
+                        table,
+                        PartKind.ROWS,
+                        List.<Object[]>of(new Object[] {1L}).iterator());
         return servers.get(through).execute("t", new Commit(part, List.of(part), List.of(), false));
     }
 
