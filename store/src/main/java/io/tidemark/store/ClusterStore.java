@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DamagedObjectException;
+import java.util.function.Supplier;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
@@ -118,7 +120,10 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-        holder(slice.location()).read(slice, etag, target, targetOffset);
+        reading(slice.location(), () -> {
+            holder(slice.location()).read(slice, etag, target, targetOffset);
+            return true;
+        });
     }
 
     @Override
@@ -138,7 +143,7 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public Optional<ObjectInfo> stat(String location) {
-        return holder(location).stat(location);
+        return reading(location, () -> holder(location).stat(location));
     }
 
     @Override
@@ -204,6 +209,17 @@ public final class ClusterStore implements ObjectStore {
 
     private List<WatchedStore> sharing(String location) {
         return location.startsWith(UPLOADS, location.indexOf('/', TABLES.length())) ? uploads : data;
+    }
+
+    /** An owner can lock away one imported file, and the table's other work must then go on. */
+    private static <T> T reading(String location, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (DeniedException denied) {
+            throw Locations.isUri(location)
+                    ? new DamagedObjectException(location, "access to it is denied. " + denied.getMessage(), denied)
+                    : denied;
+        }
     }
 
     private ObjectStore holder(String location) {

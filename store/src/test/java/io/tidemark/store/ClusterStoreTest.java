@@ -1,5 +1,10 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DeniedException;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +52,21 @@ class ClusterStoreTest extends StoreContract {
         assertThat(apart(data, null, List.of(uploads))).isEmpty();
         assertThat(apart(data, log, List.of(besideData))).isEmpty();
         assertThat(apart(local, log, List.of(uploads))).isEmpty();
+    }
+
+    @Test
+    void anImportedFileThatIsDeniedIsDamageButOurOwnStoreIsNot() {
+        ObjectStore denying = new ForwardingStore(new MemoryStore()) {
+            @Override
+            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                throw new DeniedException("403", new IllegalStateException());
+            }
+        };
+        try (ClusterStore store = new ClusterStore(StoreConfig.of(URI.create("s3://main/t")), address -> denying, address -> {})) {
+            assertThatThrownBy(() -> store.read(new Slice("s3://lake/file", 0, 1))).isInstanceOf(DamagedObjectException.class).hasMessageContaining("denied");
+            assertThatThrownBy(() -> store.stat("s3://lake/file")).isInstanceOf(DamagedObjectException.class);
+            assertThatThrownBy(() -> store.stat("tables/t/work/x")).isInstanceOf(DeniedException.class);
+        }
     }
 
     /** Sends no request. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.tidemark.core.Envelope;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.identity.FileIdentity;
@@ -55,9 +56,8 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
             byte[] bytes = new byte[body.remaining()];
             body.get(bytes);
             List<Released> files = Smile.read(bytes, Stored.class).files();
-            Set<String> present = identity.find(
-                            files.stream().map(Released::location).toList())
-                    .keySet();
+            Set<String> present = ConcurrentHashMap.newKeySet();
+present.addAll(identity.find(files.stream().map(Released::location).toList(), denial -> present.add(denial.location())).keySet());
             return files.stream().filter(file -> present.contains(file.location()));
         });
     }

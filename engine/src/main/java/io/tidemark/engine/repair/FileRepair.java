@@ -61,7 +61,7 @@ public record FileRepair(Term term) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
         Map<String, ObjectInfo> present = new FileIdentity(
                         term.node().store(), term.scheduler(), term.node().cache())
-                .find(files.stream().map(file -> file.source().location()).toList());
+                .find(files.stream().map(file -> file.source().location()).toList(), _ -> {});
         List<DataFile> doubtful = files.stream()
                 .filter(file ->
                         !unchanged(file.source(), present.get(file.source().location()))

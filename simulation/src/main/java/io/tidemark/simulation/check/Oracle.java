@@ -1,5 +1,7 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.core.ErrorCode;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
@@ -49,6 +51,7 @@ public final class Oracle implements StoreWatcher {
     private final Set<UploadName> committedUploads = new HashSet<>();
     private final Set<Long> mayFail = new HashSet<>();
     private final Set<String> sabotaged = new HashSet<>();
+private final Set<String> hidden = new HashSet<>();
     private long slots;
     private long acknowledged;
 
@@ -99,9 +102,19 @@ public final class Oracle implements StoreWatcher {
         objects.delete(List.of(location));
     }
 
+    /** Work that needs this file may fail, if it names it. */
+    public void allowToMiss(String location) {
+        hidden.add(location);
+    }
+
+    private boolean namesHiddenFile(@Nullable String message) {
+        return message != null && hidden.stream().anyMatch(message::contains);
+    }
+
     public boolean explains(TidemarkException error) {
         return (error instanceof DamagedObjectException damage && sabotaged.contains(damage.location()))
-                || error.getMessage().contains(Violation.PLANNED);
+                || error.getMessage().contains(Violation.PLANNED)
+|| (error.code() == ErrorCode.DAMAGED && namesHiddenFile(error.getMessage()));
     }
 
     public void judgeCommitted(Write write, long instant) {
@@ -220,7 +233,7 @@ public final class Oracle implements StoreWatcher {
             committedUploads.addAll(commit.claim().uploads());
         } else if (change instanceof IndexFailed failed) {
             Violation.unless(
-                    mayFail.contains(failed.index()), () -> "A build failed for no reason: " + failed.reason());
+                    mayFail.contains(failed.index()) || namesHiddenFile(failed.reason()), () -> "A build failed for no reason: " + failed.reason());
         }
         StateInvariants.check(before, after);
         Set<String> alreadyChecked = neededAt(before.instant());
@@ -232,6 +245,7 @@ public final class Oracle implements StoreWatcher {
                     () -> "Instant " + after.instant() + " names " + location + ", which is not in the store");
         }
         paths.note(before, change, after);
+world.reachIf(!after.tail().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
     }
 

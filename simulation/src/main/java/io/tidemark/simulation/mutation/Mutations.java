@@ -112,6 +112,16 @@ final class Mutations {
                     "Ignore files with many such rows",
                     new Edit("SuspectSearch", "&& !suspects.crowded().contains(id)", "")),
             new Mutation(
+                    "settle-behind",
+                    "A round does not advance a file that it could not read",
+                    "Advance that file too",
+                    new Edit("Tail", "&& !behind.contains(file.id())", "")),
+            new Mutation(
+                    "behind-tail",
+                    "The tail keeps the keys that such a file needs",
+                    "Forget them with the round",
+                    new Edit("Settled", "floor = Math.min(floor, file.settledThrough());", "")),
+            new Mutation(
                     "compaction-settled",
                     "Compaction's output is settled only as far as its inputs were",
                     "Count it as settled through its commit",

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Call;
@@ -30,7 +31,7 @@ final class Nemesis {
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice();
-        this.harms = some(List.of(this::crash, this::pause, this::partition, this::jumpClock, this::loseRun));
+        this.harms = some(List.of(this::crash, this::pause, this::partition, this::jumpClock, this::loseRun, this::hideFile));
     }
 
     void begin() {
@@ -102,6 +103,16 @@ final class Nemesis {
         world.reach(RarePath.CLOCK_JUMP);
         victim().setClockError(
                         dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
+    }
+
+    /** Servers still read it, so every answer can be checked while upkeep cannot settle the file. */
+    private void hideFile() {
+        List<DataFile> files = cluster.oracle().state().retainedFiles().toList();
+        for (int i = 0; i < Math.min(3, files.size()); i++) {
+            String location = dice.oneOf(files).source().location();
+            cluster.oracle().allowToMiss(location);
+            cluster.faults().hide(location, duration());
+        }
     }
 
     /** Only a worker's output, since a writer's entries share their object with its keys. */

@@ -22,6 +22,7 @@ public final class Faults {
     private final World world;
     private final List<Link> cuts = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
+private final List<String> hidden = new ArrayList<>();
     private Rates rates = Rates.NONE;
 
     public Faults(World world) {
@@ -40,6 +41,17 @@ public final class Faults {
         world.after(duration, () -> cuts.remove(link));
     }
 
+    /** Workers find the object missing for a while. */
+    public void hide(String location, Duration duration) {
+        world.note(() -> "hid " + location + " for " + duration);
+        hidden.add(location);
+        world.after(duration, () -> hidden.remove(location));
+    }
+
+    boolean hides(Call call) {
+        return call.verb() == Call.Verb.READ && call.from().startsWith("worker") && hidden.contains(call.subject());
+    }
+
     public Hold holdNext(Predicate<Call> matches) {
         Hold hold = new Hold(matches);
         holds.add(hold);
@@ -49,6 +61,7 @@ public final class Faults {
     public void heal() {
         rates = Rates.NONE;
         cuts.clear();
+hidden.clear();
     }
 
     boolean isCut(String from, String to) {

@@ -139,6 +139,9 @@ public final class RemoteStore implements ObjectStore {
     private <T> T send(Call call, Supplier<T> operation) {
         return network.send(process, call, TIMEOUT, () -> {
             try {
+                if (faults.hides(call)) {
+                    throw new MissingObjectException(call.subject());
+                }
                 return CompletableFuture.completedFuture(operation.get());
             } catch (TidemarkException e) {
                 world.reachIf(

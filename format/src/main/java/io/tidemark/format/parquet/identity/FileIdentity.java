@@ -1,5 +1,7 @@
 package io.tidemark.format.parquet.identity;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -46,13 +48,16 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
 
     /** In the same order. Nothing is taken from a cache: a file can change at any time. */
     public List<Status> check(List<ParquetSource> sources) {
-        Map<String, ObjectInfo> present =
-                find(sources.stream().map(ParquetSource::location).toList());
-        return scheduler.map(sources, PARALLEL_REQUESTS, source -> statusOf(source, present.get(source.location())));
+        Map<String, String> denied = new ConcurrentHashMap<>();
+        Map<String, ObjectInfo> present = find(sources.stream().map(ParquetSource::location).toList(), denial -> denied.put(denial.location(), denial.problem()));
+        return scheduler.map(sources, PARALLEL_REQUESTS, source -> {
+            ObjectInfo now = present.get(source.location());
+            return now == null ? new Status(source, "", denied.getOrDefault(source.location(), "it is missing")) : statusOf(source, now);
+        });
     }
 
-    /** By location, those of the objects that exist. */
-    public Map<String, ObjectInfo> find(List<String> locations) {
+    /** By location, those of the objects that exist and may be looked at. */
+ public Map<String, ObjectInfo> find(List<String> locations, Consumer<DamagedObjectException> onDenial) {
         Map<String, Long> perFolder = locations.stream()
                 .filter(Locations::isS3Uri)
                 .collect(Collectors.groupingBy(
@@ -67,9 +72,18 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
                 .map(
                         locations,
                         PARALLEL_REQUESTS,
-                        location -> Optional.ofNullable(listed.get(location)).or(() -> store.stat(location)))
+                        location -> Optional.ofNullable(listed.get(location)).or(() -> stat(location, onDenial)))
                 .forEach(object -> object.ifPresent(info -> found.put(info.location(), info)));
         return found;
+    }
+
+    private Optional<ObjectInfo> stat(String location, Consumer<DamagedObjectException> onDenial) {
+        try {
+            return store.stat(location);
+        } catch (DamagedObjectException denial) {
+            onDenial.accept(denial);
+            return Optional.empty();
+        }
     }
 
     private List<ObjectInfo> list(Map.Entry<String, Long> folder) {
@@ -81,10 +95,7 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
         }
     }
 
-    private Status statusOf(ParquetSource source, @Nullable ObjectInfo now) {
-        if (now == null) {
-            return new Status(source, "", "it is missing");
-        }
+    private Status statusOf(ParquetSource source, ObjectInfo now) {
         try {
             String etag = source.etag();
             if (etag == null || source.outsideStore() || etag.equals(now.etag())) {
