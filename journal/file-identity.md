@@ -16,7 +16,7 @@ release pinned each such file by its ETag, inside its own reads. That failed in 
 The damage test asked only scans and lookups, the paths that did check. The simulation's store made its ETags from the bytes, so a
 restore could not change one, and it lost only runs, never a data file. Our test files came from our own writer, whose footer holds
 a checksum of the pages, so no test had two files with one footer. Nothing restored a store that Iceberg clients had written to.
-`PlainFile` now makes files whose every order of rows has one size and footer, and the simulation hides data files from workers.
+`PlainFile` now makes files whose every order of rows has one size and footer, and the simulation hides data files from the nodes.
 
 ## What counts as proof
 

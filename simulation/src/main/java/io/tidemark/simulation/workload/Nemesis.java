@@ -105,7 +105,7 @@ final class Nemesis {
                         dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
     }
 
-    /** Servers still read it, so every answer can be checked while upkeep cannot settle the file. */
+    /** The auditor still reads it, so every answer is checked while upkeep cannot settle the file. */
     private void hideFile() {
         List<DataFile> files = cluster.oracle().state().retainedFiles().toList();
         for (int i = 0; i < Math.min(3, files.size()); i++) {

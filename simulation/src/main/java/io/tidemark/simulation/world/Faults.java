@@ -41,7 +41,7 @@ private final List<String> hidden = new ArrayList<>();
         world.after(duration, () -> cuts.remove(link));
     }
 
-    /** Workers find the object missing for a while. */
+    /** Every node finds the object missing for a while. */
     public void hide(String location, Duration duration) {
         world.note(() -> "hid " + location + " for " + duration);
         hidden.add(location);
@@ -49,7 +49,7 @@ private final List<String> hidden = new ArrayList<>();
     }
 
     boolean hides(Call call) {
-        return call.verb() == Call.Verb.READ && call.from().startsWith("worker") && hidden.contains(call.subject());
+        return call.verb() == Call.Verb.READ  && hidden.contains(call.subject());
     }
 
     public Hold holdNext(Predicate<Call> matches) {
