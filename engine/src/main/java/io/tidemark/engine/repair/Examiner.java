@@ -1,5 +1,9 @@
 package io.tidemark.engine.repair;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.tidemark.format.parquet.identity.FileIdentity;
+import io.tidemark.core.MissingObjectException;
+import java.util.Set;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
@@ -35,10 +39,12 @@ record Examiner(Term term) {
 
     private List<Finding> acceptBatch(List<DataFile> batch, List<Column> decoded, boolean trusted, Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, effort.patience())) {
-            List<DataFile> files = batch.stream()
+            List<DataFile> retained = batch.stream()
                     .filter(file -> job.snapshot().retains(file.id()))
                     .map(file -> Objects.requireNonNull(job.snapshot().file(file.id())))
                     .toList();
+            List<Finding> others = new ArrayList<>();
+            List<DataFile> files = present(retained, others);
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
             List<Examination> examined = job
                     .awaitAll(Groups.packed(files, this::weight).stream()
@@ -48,7 +54,6 @@ record Examiner(Term term) {
                     .flatMap(findings -> findings.byFile().stream())
                     .toList();
             Map<Long, FilesAccepted.Identity> accepted = new TreeMap<>();
-            List<Finding> others = new ArrayList<>();
             for (int i = 0; i < files.size(); i++) {
                 Examination one = examined.get(i);
                 if (one.likeness() != Examination.Likeness.SAME
@@ -65,6 +70,24 @@ record Examiner(Term term) {
             job.await(job.record(new FilesAccepted(accepted)));
             return others;
         }
+    }
+
+    /** The server says what is missing, so that a worker without the folder cannot have a sound file given up. */
+    private List<DataFile> present(List<DataFile> files, List<Finding> absent) {
+        Map<String, String> denied = new ConcurrentHashMap<>();
+        Set<String> found = new FileIdentity(term.node().store(), term.scheduler(), term.node().cache())
+                .find(files.stream().map(file -> file.source().location()).toList(), denial -> denied.put(denial.location(), denial.problem()))
+                .keySet();
+        List<DataFile> present = new ArrayList<>();
+        for (DataFile file : files) {
+            if (found.contains(file.source().location())) {
+                present.add(file);
+            } else {
+                String problem = denied.getOrDefault(file.source().location(), MissingObjectException.PROBLEM);
+                absent.add(new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem)));
+            }
+        }
+        return present;
     }
 
     private double weight(DataFile file) {

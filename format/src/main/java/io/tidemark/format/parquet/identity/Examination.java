@@ -20,17 +20,20 @@ public record Examination(Likeness likeness, ParquetSource found, String problem
         SAME,
         /** It has the same size and footer, as the same rows in another order can. Nothing else is known. */
         UNPROVEN,
-        /** It is missing, or has other bytes. */
+        /** It has other bytes, or cannot be read. */
         OTHER
     }
 
-    public static Examination of(ObjectStore store, ParquetSource source) {
+    /** Throws if the file is missing, which may be so on this machine only. */
+public static Examination of(ObjectStore store, ParquetSource source) {
         try {
             ObjectInfo now =
                     store.stat(source.location()).orElseThrow(() -> new MissingObjectException(source.location()));
             requireSameFooter(store, source, now);
             return byContent(store, source, now);
-        } catch (DamagedObjectException damage) {
+        } catch (MissingObjectException missing) {
+throw missing;
+} catch (DamagedObjectException damage) {
             return new Examination(Likeness.OTHER, source, damage.problem());
         }
     }
