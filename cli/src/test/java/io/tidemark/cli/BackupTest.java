@@ -109,6 +109,8 @@ class BackupTest {
         run("rclone delete \"$STORE/incoming\"");
 
         run(steps.get(1));
+        // A restored file may get its old inode by chance, and rclone gives it its old time.
+        run("if [ -d \"$STORE\" ]; then find \"$STORE\" -type f -exec touch {} +; fi");
 
         try (Site site = new Site(folder, store)) {
             assertThat(site.ids("lookup t sorted --from=-5 --to 3")).containsExactly(-1L, 0L, 2L);

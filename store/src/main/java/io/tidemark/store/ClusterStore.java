@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import io.tidemark.core.DamagedObjectException;
-import java.util.function.Supplier;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

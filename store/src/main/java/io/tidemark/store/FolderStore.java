@@ -71,7 +71,9 @@ public final class FolderStore implements ObjectStore {
         } catch (NoSuchFileException e) {
             throw new MissingObjectException(location);
         } catch (IOException e) {
-            throw Files.isDirectory(readable(location)) ? new MissingObjectException(location) : failure("read", location, e);
+            throw Files.isDirectory(readable(location))
+                    ? new MissingObjectException(location)
+                    : failure("read", location, e);
         }
         // Comparing afterwards also catches a change during the read.
         if (etag != null || length == 0) {

@@ -1,18 +1,16 @@
 package io.tidemark.store;
 
-import io.tidemark.core.DeniedException;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.wrapper.RequestKind;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,6 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,8 +63,11 @@ class ClusterStoreTest extends StoreContract {
                 throw new DeniedException("403", new IllegalStateException());
             }
         };
-        try (ClusterStore store = new ClusterStore(StoreConfig.of(URI.create("s3://main/t")), address -> denying, address -> {})) {
-            assertThatThrownBy(() -> store.read(new Slice("s3://lake/file", 0, 1))).isInstanceOf(DamagedObjectException.class).hasMessageContaining("denied");
+        try (ClusterStore store =
+                new ClusterStore(StoreConfig.of(URI.create("s3://main/t")), address -> denying, address -> {})) {
+            assertThatThrownBy(() -> store.read(new Slice("s3://lake/file", 0, 1)))
+                    .isInstanceOf(DamagedObjectException.class)
+                    .hasMessageContaining("denied");
             assertThatThrownBy(() -> store.stat("s3://lake/file")).isInstanceOf(DamagedObjectException.class);
             assertThatThrownBy(() -> store.stat("tables/t/work/x")).isInstanceOf(DeniedException.class);
         }

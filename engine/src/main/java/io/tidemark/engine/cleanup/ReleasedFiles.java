@@ -1,6 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.tidemark.core.Envelope;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.identity.FileIdentity;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +57,9 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
             body.get(bytes);
             List<Released> files = Smile.read(bytes, Stored.class).files();
             Set<String> present = ConcurrentHashMap.newKeySet();
-present.addAll(identity.find(files.stream().map(Released::location).toList(), denial -> present.add(denial.location())).keySet());
+            present.addAll(identity.find(
+                            files.stream().map(Released::location).toList(), denial -> present.add(denial.location()))
+                    .keySet());
             return files.stream().filter(file -> present.contains(file.location()));
         });
     }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.compaction;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -14,7 +15,16 @@ final class PreloadedFile extends ForwardingStore {
     PreloadedFile(ObjectStore store, ParquetSource file) {
         super(store);
         this.location = file.location();
-        this.bytes = store.read(new Slice(location, 0, file.size()), file.etag());
+        this.bytes = load(store, file);
+    }
+
+    private static byte[] load(ObjectStore store, ParquetSource file) {
+        try {
+            return store.read(new Slice(file.location(), 0, file.size()), file.etag());
+        } catch (DamagedObjectException perhapsRestored) {
+            // The reader's own requests tell a restored file from a damaged one.
+            return new byte[0];
+        }
     }
 
     @Override

@@ -1,9 +1,6 @@
 package io.tidemark.engine.repair;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.core.MissingObjectException;
-import java.util.Set;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
@@ -11,6 +8,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.identity.Examination;
+import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.change.FilesAccepted;
 import io.tidemark.timeline.state.DataFile;
@@ -19,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Has workers read files, and records the ETag and digest of each that is still the one committed. */
 record Examiner(Term term) {
@@ -75,8 +75,11 @@ record Examiner(Term term) {
     /** The server says what is missing, so that a worker without the folder cannot have a sound file given up. */
     private List<DataFile> present(List<DataFile> files, List<Finding> absent) {
         Map<String, String> denied = new ConcurrentHashMap<>();
-        Set<String> found = new FileIdentity(term.node().store(), term.scheduler(), term.node().cache())
-                .find(files.stream().map(file -> file.source().location()).toList(), denial -> denied.put(denial.location(), denial.problem()))
+        Set<String> found = new FileIdentity(
+                        term.node().store(), term.scheduler(), term.node().cache())
+                .find(
+                        files.stream().map(file -> file.source().location()).toList(),
+                        denial -> denied.put(denial.location(), denial.problem()))
                 .keySet();
         List<DataFile> present = new ArrayList<>();
         for (DataFile file : files) {

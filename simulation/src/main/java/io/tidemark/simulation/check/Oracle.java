@@ -1,8 +1,7 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.core.ErrorCode;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.Verification;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the one true history of a table: the first bytes that ever landed in each slot of its log. It checks every
@@ -51,7 +51,7 @@ public final class Oracle implements StoreWatcher {
     private final Set<UploadName> committedUploads = new HashSet<>();
     private final Set<Long> mayFail = new HashSet<>();
     private final Set<String> sabotaged = new HashSet<>();
-private final Set<String> hidden = new HashSet<>();
+    private final Set<String> hidden = new HashSet<>();
     private long slots;
     private long acknowledged;
 
@@ -114,7 +114,7 @@ private final Set<String> hidden = new HashSet<>();
     public boolean explains(TidemarkException error) {
         return (error instanceof DamagedObjectException damage && sabotaged.contains(damage.location()))
                 || error.getMessage().contains(Violation.PLANNED)
-|| (error.code() == ErrorCode.DAMAGED && namesHiddenFile(error.getMessage()));
+                || (error.code() == ErrorCode.DAMAGED && namesHiddenFile(error.getMessage()));
     }
 
     public void judgeCommitted(Write write, long instant) {
@@ -233,7 +233,8 @@ private final Set<String> hidden = new HashSet<>();
             committedUploads.addAll(commit.claim().uploads());
         } else if (change instanceof IndexFailed failed) {
             Violation.unless(
-                    mayFail.contains(failed.index()) || namesHiddenFile(failed.reason()), () -> "A build failed for no reason: " + failed.reason());
+                    mayFail.contains(failed.index()) || namesHiddenFile(failed.reason()),
+                    () -> "A build failed for no reason: " + failed.reason());
         }
         StateInvariants.check(before, after);
         Set<String> alreadyChecked = neededAt(before.instant());
@@ -245,7 +246,7 @@ private final Set<String> hidden = new HashSet<>();
                     () -> "Instant " + after.instant() + " names " + location + ", which is not in the store");
         }
         paths.note(before, change, after);
-world.reachIf(!after.tail().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
+        world.reachIf(!after.tail().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
     }
 

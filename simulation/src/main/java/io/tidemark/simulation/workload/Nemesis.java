@@ -1,6 +1,5 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Call;
@@ -9,6 +8,7 @@ import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -31,7 +31,8 @@ final class Nemesis {
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice();
-        this.harms = some(List.of(this::crash, this::pause, this::partition, this::jumpClock, this::loseRun, this::hideFile));
+        this.harms = some(
+                List.of(this::crash, this::pause, this::partition, this::jumpClock, this::loseRun, this::hideFile));
     }
 
     void begin() {
@@ -105,9 +106,13 @@ final class Nemesis {
                         dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
     }
 
-    /** The auditor still reads it, so every answer is checked while upkeep cannot settle the file. */
+    /** One in the store, which no other table shares. The auditor still reads it, and so checks every answer. */
     private void hideFile() {
-        List<DataFile> files = cluster.oracle().state().retainedFiles().toList();
+        List<DataFile> files = cluster.oracle()
+                .state()
+                .retainedFiles()
+                .filter(file -> !file.source().outsideStore())
+                .toList();
         for (int i = 0; i < Math.min(3, files.size()); i++) {
             String location = dice.oneOf(files).source().location();
             cluster.oracle().allowToMiss(location);

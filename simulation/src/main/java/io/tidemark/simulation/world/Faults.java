@@ -22,7 +22,7 @@ public final class Faults {
     private final World world;
     private final List<Link> cuts = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
-private final List<String> hidden = new ArrayList<>();
+    private final List<String> hidden = new ArrayList<>();
     private Rates rates = Rates.NONE;
 
     public Faults(World world) {
@@ -49,7 +49,7 @@ private final List<String> hidden = new ArrayList<>();
     }
 
     boolean hides(Call call) {
-        return call.verb() == Call.Verb.READ  && hidden.contains(call.subject());
+        return call.verb() == Call.Verb.READ && hidden.contains(call.subject());
     }
 
     public Hold holdNext(Predicate<Call> matches) {
@@ -61,7 +61,7 @@ private final List<String> hidden = new ArrayList<>();
     public void heal() {
         rates = Rates.NONE;
         cuts.clear();
-hidden.clear();
+        hidden.clear();
     }
 
     boolean isCut(String from, String to) {

@@ -9,7 +9,7 @@ public enum RarePath {
     PARTITION,
     CLOCK_JUMP,
     RUN_LOST,
-FILE_LEFT_BEHIND,
+    FILE_LEFT_BEHIND,
     REQUEST_REJECTED,
     REQUEST_LOST,
     REPLY_LOST,

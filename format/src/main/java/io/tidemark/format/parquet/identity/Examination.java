@@ -25,15 +25,15 @@ public record Examination(Likeness likeness, ParquetSource found, String problem
     }
 
     /** Throws if the file is missing, which may be so on this machine only. */
-public static Examination of(ObjectStore store, ParquetSource source) {
+    public static Examination of(ObjectStore store, ParquetSource source) {
         try {
             ObjectInfo now =
                     store.stat(source.location()).orElseThrow(() -> new MissingObjectException(source.location()));
             requireSameFooter(store, source, now);
             return byContent(store, source, now);
         } catch (MissingObjectException missing) {
-throw missing;
-} catch (DamagedObjectException damage) {
+            throw missing;
+        } catch (DamagedObjectException damage) {
             return new Examination(Likeness.OTHER, source, damage.problem());
         }
     }

@@ -1,7 +1,5 @@
 package io.tidemark.format.parquet.identity;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +49,19 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
     /** In the same order. Nothing is taken from a cache: a file can change at any time. */
     public List<Status> check(List<ParquetSource> sources) {
         Map<String, String> denied = new ConcurrentHashMap<>();
-        Map<String, ObjectInfo> present = find(sources.stream().map(ParquetSource::location).toList(), denial -> denied.put(denial.location(), denial.problem()));
+        Map<String, ObjectInfo> present = find(
+                sources.stream().map(ParquetSource::location).toList(),
+                denial -> denied.put(denial.location(), denial.problem()));
         return scheduler.map(sources, PARALLEL_REQUESTS, source -> {
             ObjectInfo now = present.get(source.location());
-            return now == null ? new Status(source, "", denied.getOrDefault(source.location(), "it is missing")) : statusOf(source, now);
+            return now == null
+                    ? new Status(source, "", denied.getOrDefault(source.location(), "it is missing"))
+                    : statusOf(source, now);
         });
     }
 
     /** By location, those of the objects that exist and may be looked at. */
- public Map<String, ObjectInfo> find(List<String> locations, Consumer<DamagedObjectException> onDenial) {
+    public Map<String, ObjectInfo> find(List<String> locations, Consumer<DamagedObjectException> onDenial) {
         Map<String, Long> perFolder = locations.stream()
                 .filter(Locations::isS3Uri)
                 .collect(Collectors.groupingBy(
