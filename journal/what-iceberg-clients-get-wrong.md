@@ -14,6 +14,22 @@ is one in which nothing would have failed.
 | After a 4xx, Spark deletes the data files of its commit. | Iceberg's source | Any failure after the commit, or of unknown outcome, is a 5xx. |
 | Older Java releases also delete them after a 503, which the HTTP server gave when overloaded, starting or stopping. 429 is repeated, but ends the same way. | Iceberg's pull requests 13352 and 13619, and the retry rules in 1.12's classes | 500, unless the release is known to repeat after `Retry-After` and to keep its files. |
 
+## Every type through every client
+
+Those cases came from reading. Running a column of each Parquet type at its extremes through Spark, PyIceberg and Iceberg Java,
+with each kind of filter (`ExtremesTest`), found more. Each engine's own evaluation on values in memory is the reference.
+
+| Case | What the catalog does |
+| --- | --- |
+| Spark found **no row for `uuid = x` in our own files**. Iceberg Java compares a row group's bounds as signed numbers. It also lost `-0.0` for `= 0.0`. | Our files have no UUID bounds. For other files, the plan's filter puts such columns inside an identity transform, which the row group filters cannot see through and the evaluator can. Dropping the condition would have suited Spark, but `IcebergGenerics` applies only what the plan sends. |
+| Spark reads milliseconds as microseconds. PyIceberg misses a NaN where a row group's bounds are equal. | Marked like the other types that need a purge. |
+| PyIceberg takes a path column for null if the filter uses it and the scan does not select it, and leaves decimals as text. | Refuses the plan. Manifests cannot be refused by query, so PyIceberg plans on the server even when it asks for them. |
+| `IcebergGenerics` takes the columns of a file with no ids by position. | Refuses the plan. A mark for all clients would have shut Spark out of ordinary folders, and no header tells the two apart. Their defaults for letter case do, so a generic reader that sets `caseInsensitive()` is not caught. |
+| An export has no server to refuse anything. | It writes such files again, with path values as real columns. In place it is refused for path columns. |
+
+Errors that a client raises by itself are left alone, such as Spark's on 8-bit unsigned integers: marking those files would
+shut out the clients that can read them.
+
 ## Which requirements are waived
 
 Every append asserts the branch's old snapshot. Enforcing that is what fails 604 of 800 commits on the JDBC catalog when 200

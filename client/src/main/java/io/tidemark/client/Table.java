@@ -82,7 +82,7 @@ public final class Table {
 
     /**
      * As {@link #register}, except that compaction leaves the files in place until it is asked, and that the first
-     * import into a table reads only footers and supersedes nothing.
+     * import into a table reads no keys and supersedes nothing.
      */
     public CommitOutcome importFiles(String requestId, List<String> fileUris) {
         return importFiles(requestId, fileUris, false);

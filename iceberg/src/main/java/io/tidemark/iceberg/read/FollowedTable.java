@@ -137,6 +137,7 @@ public final class FollowedTable {
     private ObjectNode page(List<FileScanTask> tasks, int number, int pages, JsonNode request, Dialect dialect) {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
+        JsonNode residual = dialect.residual(metadata.schema(), request);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (FileScanTask task : tasks) {
             if (Math.floorMod(task.file().location().hashCode(), pages) != number) {
@@ -146,7 +147,7 @@ public final class FollowedTable {
             one.set(
                     "data-file",
                     dialect.toJson(task.file(), metadata.spec(task.file().specId())));
-            one.set("residual-filter", filterOf(request));
+            one.set("residual-filter", residual);
             for (DeleteFile deletes : task.deletes()) {
                 one.withArray("delete-file-references")
                         .add(deleteNumbers.computeIfAbsent(deletes.location() + "@" + deletes.contentOffset(), _ -> {
