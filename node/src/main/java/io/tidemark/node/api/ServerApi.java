@@ -4,7 +4,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.iceberg.rest.IcebergCatalog;
-import io.tidemark.node.access.Access;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
@@ -41,8 +40,7 @@ public record ServerApi(
                         new NodeRoutes(server, transport, context.scheduler(), roster).routes(),
                         new StatusRoutes(server, context.scheduler(), latencies).routes(),
                         List.of(
-                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store)
-                                        .needing(Access.WRITE),
+                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),
                                 HttpTransport.route(server::handle)))
                 .flatMap(List::stream)
                 .toList();
