@@ -100,6 +100,7 @@ class StatusPageTest {
             expect("answer", "1 row", "9007199254740993");
             worker.close();
             expect("gone", "hand", "worker");
+            expect("lost", "hand fell silent");
             assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                     .noneMatch(entry -> entry.getMessage().contains(server.url()));
 
@@ -201,6 +202,33 @@ class StatusPageTest {
                 expect("problem", "status 502");
             }
         }
+    }
+
+    @Test
+    void estimatesWhatIsLeftOfABuildAndShowsASourcesLag(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            browser.get(cluster.start("server").url());
+            expect("empty", "no tables");
+            String sorting = "{rows_done: 600, rows_merged: 0, max_rows_per_second: 10}";
+            assertThat(draw(sorting)).contains("600 of 6,600 rows sorted", "about 10 min left, at 10 rows a second");
+            assertThat(draw("{rows_done: 6600, rows_merged: 0}")).contains("0 of 6,600 rows merged", "about 20 s left");
+            assertThat(Double.parseDouble(browser.findElement(By.tagName("progress")).getDomAttribute("value"))).isLessThan(0.8);
+            assertThat(browser.findElement(By.id("facts")).getDomProperty("textContent")).contains("lake.db.t", "Behind its source3 min");
+        }
+    }
+
+    /** Shows a followed table whose build was planned a minute ago. */
+    private static String draw(String progress) {
+        return String.valueOf(browser.executeAsyncScript("""
+                import("./table.js").then(({showTable}) => {
+                  const index = {name: "i", columns: [], state: "building", rows_total: 6600, plan_time: new Date(0).toISOString(),
+                    debt_files: 0, runs: 0, bytes: 0, pinned_bytes: 0, lock_ms: {plan: null, final: null}, ...%s};
+                  const table = {name: "t", key: [], instant: 1, oldest_instant: 1, files: 0, stored_rows: 0, bytes: 0, retained_bytes: 0,
+                    unsettled_keys: 0, feature_level: 1, follows: {catalog: "lake", source: "db.t", lag_seconds: 180}, indexes: [index]};
+                  showTable(table, [], {now_ms: 60000, points: [], builds: []});
+                  arguments[0](document.getElementById("indexes").textContent);
+                }).catch((error) => arguments[0](error.stack));
+                """.formatted(progress)));
     }
 
     private static void press(String label) {

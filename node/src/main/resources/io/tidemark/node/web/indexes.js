@@ -3,43 +3,56 @@ import { bytes, count, element, grid, millis, plural, show, span } from "./view.
 
 /**
  * @typedef {{name: string, columns: string[], layout: string, state: string, phase: string, reason: string | null,
- *   rows_done: number, rows_merged: number, rows_total: number, plan_time: string, debt_files: number, runs: number,
- *   bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
- * @typedef {{time: number, done: number}} Reading
+ *   rows_done: number, rows_merged: number, rows_total: number, plan_time: string, max_rows_per_second: number | null,
+ *   debt_files: number, runs: number, bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
+ * @typedef {{time: number, sorted: number, merged: number}} Reading
  */
 
-/** A guess at how much of a build is merging. It only shapes the bar and the estimate. */
-const MERGE_SHARE = 0.25;
+/** A guess at what merging a row costs, next to sorting it. It only shapes the bar and the estimate. */
+const MERGE_COST = 1 / 3;
+/** A build this near its limit is held back by it, and merging is not limited. */
+const NEAR_LIMIT = 0.7;
 const RATE_WINDOW_MS = 120_000;
 const STEPS_FOR_A_RATE = 3;
 
 /** @type {Map<string, Reading[]>} */
 const readings = new Map();
 
-/** @type {(index: Index) => number} */
-const fractionDone = (index) =>
-  index.rows_total === 0 ? 1 : ((1 - MERGE_SHARE) * index.rows_done + MERGE_SHARE * index.rows_merged) / index.rows_total;
-
 /**
- * The share of a build that is done each second: lately, once the page has seen it advance, and until then since its plan.
+ * Rows a second: lately, once the page has seen the build advance, and until then since its plan.
  * @param {string} table
  * @param {Index} index
  * @param {number} now by the server's clock
- * @returns {number}
+ * @returns {{sorted: number, merged: number}}
  */
-function speedOf(table, index, now) {
+function ratesOf(table, index, now) {
   const key = `${table} ${index.name} ${index.plan_time}`;
-  const done = fractionDone(index);
+  const latest = { time: now, sorted: index.rows_done, merged: index.rows_merged };
   const steps = readings.get(key) ?? [];
   readings.set(key, steps);
-  if (steps.at(-1)?.done !== done) {
-    steps.push({ time: now, done });
+  if (steps.at(-1)?.sorted !== latest.sorted || steps.at(-1)?.merged !== latest.merged) {
+    steps.push(latest);
   }
   while (steps.length > STEPS_FOR_A_RATE && now - steps[0].time > RATE_WINDOW_MS) {
     steps.shift();
   }
-  const from = steps.length < STEPS_FOR_A_RATE ? { time: Date.parse(index.plan_time), done: 0 } : steps[0];
-  return (1000 * (done - from.done)) / Math.max(1, now - from.time);
+  const from = steps.length < STEPS_FOR_A_RATE ? { time: Date.parse(index.plan_time), sorted: 0, merged: 0 } : steps[0];
+  const seconds = Math.max(1, now - from.time) / 1000;
+  return { sorted: (latest.sorted - from.sorted) / seconds, merged: (latest.merged - from.merged) / seconds };
+}
+
+/**
+ * @param {Index} index
+ * @param {{sorted: number, merged: number}} rates
+ * @returns {string}
+ */
+function estimate(index, rates) {
+  const unsorted = index.rows_total - index.rows_done;
+  const limited = unsorted > 0 && rates.sorted >= NEAR_LIMIT * (index.max_rows_per_second ?? Infinity);
+  const cost = limited ? 0 : MERGE_COST;
+  const seconds = (unsorted + cost * (index.rows_total - index.rows_merged)) / (rates.sorted + cost * rates.merged);
+  const rate = Math.round(unsorted > 0 || rates.merged === 0 ? rates.sorted : rates.merged);
+  return seconds > 0 && seconds < Infinity ? `about ${span(seconds)} left, at ${count(rate)} rows a second` : "";
 }
 
 /**
@@ -55,12 +68,10 @@ function progress(table, index, now) {
   if (index.state === "ready") {
     return element("span", {}, plural(index.rows_total, "row"));
   }
-  const done = fractionDone(index);
-  const speed = speedOf(table, index, now);
+  const done = (index.rows_done + MERGE_COST * index.rows_merged) / Math.max(1, (1 + MERGE_COST) * index.rows_total);
   const merging = index.rows_done === index.rows_total;
   const rows = `${count(merging ? index.rows_merged : index.rows_done)} of ${count(index.rows_total)} rows ${merging ? "merged" : "sorted"}`;
-  const moving = speed > 0 && done < 1 && index.phase !== "waiting for a worker";
-  const pace = moving ? `about ${span((1 - done) / speed)} left, at ${count(Math.round(speed * index.rows_total))} rows a second` : "";
+  const pace = index.phase === "waiting for a worker" ? "" : estimate(index, ratesOf(table, index, now));
   return element("span", {}, element("progress", { value: Math.min(done, 0.99) }), rows, element("div", { class: "quiet" }, pace));
 }
 

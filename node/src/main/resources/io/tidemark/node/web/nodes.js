@@ -1,11 +1,13 @@
 // @ts-check
-import { byId, element, grid, moment, show } from "./view.js";
+import { byId, element, grid, moment, plural, show } from "./view.js";
 
 /**
  * @typedef {{name: string, role: string, url?: string, up?: boolean, set_aside?: string | null, release?: string,
  *   feature_level?: number, first_heard?: string, last_heard?: string}} Member
  * @typedef {{nodes: Member[], gone: Member[]}} Members
  */
+
+const LATELY_MS = 600_000;
 
 /** @type {(node: Member) => string} */
 const version = (node) => (node.release ? `${node.release}, level ${node.feature_level}` : "");
@@ -36,6 +38,10 @@ export function showNodes({ nodes, gone }, sequencer) {
   const silent = gone.map((node) => [node.name, node.role, version(node), element("span", { class: "failed" }, moment(node.last_heard ?? ""))]);
   show("nodes", grid(["Name", "Role", "Release", "State"], present, "None are known."));
   show("gone", grid(["Name", "Role", "Release", "Last heard"], silent, "None in the last day, since this server started."));
+  const lately = gone.filter((node) => Date.now() - Date.parse(node.last_heard ?? "") < LATELY_MS);
+  const others = lately.length > 1 ? `, and ${plural(lately.length - 1, "other node")} in the last ten minutes` : "";
+  show("lost", lately.length > 0 ? `${lately[0].name} fell silent at ${moment(lately[0].last_heard ?? "")}${others}.` : "");
+  byId("lost").hidden = lately.length === 0;
   byId("no-worker").hidden = nodes.some((node) => node.role === "worker");
   byId("cluster").hidden = false;
 }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.timeline.state.DataFile;
+import java.util.Objects;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
@@ -86,11 +88,23 @@ record Resting(Host host, Timeline timeline) {
         if ((!tidied || indebted) && pause.compareTo(VISIT_AFTER_TROUBLE) > 0) {
             pause = VISIT_AFTER_TROUBLE;
         }
+        long visit = Math.min(now + pause.toMillis(), nextErasure(state, now));
         // The log holds index values, and no sequencer will be there to trim it.
         Head head = timeline.known();
         timeline.log().writeCheckpoint(head);
         timeline.log().trimThrough(head.slot());
-        host.agenda().add(new Agenda.Entry(now + pause.toMillis(), state.instant(), state.id()));
+        host.agenda().add(new Agenda.Entry(visit, state.instant(), state.id()));
+    }
+
+    /** The next time by which a file with dead rows must be rewritten. */
+    private static long nextErasure(TableState state, long nowMillis) {
+        return state.filesAt(state.instant())
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .mapToLong(vector -> vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000)
+                .filter(deadline -> deadline > nowMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Latest first, without the comings and goings of sequencers. */
