@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
@@ -15,6 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Closing {
     /** A table that is slow to load stays open for this many times as long. */
     private static final int IDLE_PER_LOAD_TIME = 20;
+
+    /** Closing runs a round of upkeep, so whoever has put upkeep off has put that off too. */
+    private static final int CLOSINGS_PER_UPKEEP = 12;
 
     private static final Duration PAUSE_AFTER_FAILING = Duration.ofSeconds(2);
     private static final Duration PAUSE_FOR_CLIENT_FILES = Duration.ofMinutes(1);
@@ -46,7 +50,9 @@ final class Closing {
     }
 
     private boolean idle() {
-        Duration least = Duration.ofMillis(host.node().settings().idleMillis());
+        Settings settings = host.node().settings();
+        Duration least =
+                Duration.ofMillis(Math.max(settings.idleMillis(), settings.upkeepMillis() / CLOSINGS_PER_UPKEEP));
         Duration idle = table.usage().idleFor();
         if (idle.compareTo(least) < 0 || table.summons().pending()) {
             return false;

@@ -1,7 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.state.DataFile;
-import java.util.Objects;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
@@ -9,12 +7,14 @@ import io.tidemark.timeline.change.Rested;
 import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** How a sequencer leaves an idle table: it does the upkeep that is due, and enters the time of the next in the agenda. */
@@ -101,7 +101,8 @@ record Resting(Host host, Timeline timeline) {
         return state.filesAt(state.instant())
                 .map(DataFile::vector)
                 .filter(Objects::nonNull)
-                .mapToLong(vector -> vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000)
+                .mapToLong(vector ->
+                        vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000)
                 .filter(deadline -> deadline > nowMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -41,7 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ManyTablesTest {
-    private static final Settings CROWDED = Settings.DEFAULT.with(Map.of("open_tables", "1", "idle_millis", "100"));
+    private static final Settings CROWDED =
+            Settings.DEFAULT.with(Map.of("open_tables", "1", "idle_millis", "100", "upkeep_millis", "1200"));
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
