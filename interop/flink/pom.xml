@@ -61,5 +61,10 @@
       <artifactId>log4j-slf4j-impl</artifactId>
       <version>2.24.3</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws-bundle</artifactId>
+      <version>1.12.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -56,6 +56,8 @@ public final class FollowedTable {
     /** Each page plans again, so they are large. */
     private static final int FILES_PER_PAGE = 20_000;
 
+private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
+
     private final Server server;
     private final IcebergSources sources;
     private final TableState state;
@@ -111,38 +113,44 @@ public final class FollowedTable {
             }
             pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId());
         }
-        List<FileScanTask> tasks = tasks(pinned);
-        int pages = Math.max(1, Math.ceilDiv(tasks.size(), FILES_PER_PAGE));
-        for (int page = 1; page < pages; page++) {
-            reply.withArray("plan-tasks")
-                    .add(pinned.put("table", state.id())
-                            .put("page", page)
-                            .put("pages", pages)
-                            .toString());
-        }
-        return reply.setAll(page(tasks, 0, pages, pinned, dialect));
-    }
+return reply.setAll(share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), dialect));
+}
 
     public ObjectNode fetch(JsonNode request, Dialect dialect) {
         JsonNode token = Json.parse(request.path("plan-task").asText());
-        if (!token.path("table").asText().equals(state.id())
-                || token.path("pages").asInt() < 1) {
-            throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
-        }
-        return page(
-                tasks(token), token.path("page").asInt(), token.path("pages").asInt(), token, dialect);
-    }
+if (!(token instanceof ObjectNode known) || !token.path("table").asText().equals(state.id()) || token.path("shares").asLong() < 1) {
+throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
+}
+return share(known, dialect);
+}
 
-    /** A file's page depends on its path alone, since an index may become ready between two pages. */
-    private ObjectNode page(List<FileScanTask> tasks, int number, int pages, JsonNode request, Dialect dialect) {
-        ObjectNode page = Json.object();
-        ArrayNode described = page.putArray("file-scan-tasks");
-        JsonNode residual = dialect.residual(metadata.schema(), request);
-        Map<String, Integer> deleteNumbers = new HashMap<>();
-        for (FileScanTask task : tasks) {
-            if (Math.floorMod(task.file().location().hashCode(), pages) != number) {
-                continue;
-            }
+/**
+ * A share of the plan, or tokens for the parts of one that is too large. A file's share depends on its path alone,
+ * since an index may become ready between two requests.
+ */
+private ObjectNode share(ObjectNode token, Dialect dialect) {
+long share = token.path("share").asLong();
+long shares = token.path("shares").asLong();
+List<FileScanTask> tasks = tasks(token, path -> Math.floorMod(path.hashCode(), shares) == share);
+// Each task and each token repeats the filter.
+int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
+if (tasks.size() <= most || shares > Integer.MAX_VALUE) {
+return page(tasks, token, dialect);
+}
+int parts = Math.min(most, tasks.size() / most + 2);
+ObjectNode reply = page(List.of(), token, dialect);
+for (int part = 0; part < parts; part++) {
+reply.withArray("plan-tasks").add(token.put("share", share + part * shares).put("shares", shares * parts).toString());
+}
+return reply;
+}
+
+private ObjectNode page(List<FileScanTask> tasks, JsonNode request, Dialect dialect) {
+ObjectNode page = Json.object();
+ArrayNode described = page.putArray("file-scan-tasks");
+JsonNode residual = dialect.residual(metadata.schema(), request);
+Map<String, Integer> deleteNumbers = new HashMap<>();
+for (FileScanTask task : tasks) {
             ObjectNode one = described.addObject();
             one.set(
                     "data-file",
@@ -162,7 +170,7 @@ public final class FollowedTable {
         return page;
     }
 
-    private List<FileScanTask> tasks(JsonNode request) {
+    private List<FileScanTask> tasks(JsonNode request, Predicate<String> inShare) {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
         if (metadata.snapshot(snapshotId) == null) {
             throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
@@ -173,7 +181,7 @@ public final class FollowedTable {
                 Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
-        Predicate<String> mayMatch = matchingFiles(snapshotId, scan.schema(), filter, caseSensitive);
+        Predicate<String> mayMatch = inShare.and(matchingFiles(snapshotId, scan.schema(), filter, caseSensitive));
         return Json.read("plan request", () -> {
             TableScan filtered = scan.filter(forPruning(filter, scan.schema(), caseSensitive));
             if (request.hasNonNull("stats-fields")) {

@@ -1,0 +1,188 @@
+package io.tidemark.interop;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.tidemark.node.local.ClusterOptions;
+import java.util.stream.Collectors;
+import io.tidemark.interop.source.CommitStream;
+import java.util.function.DoubleSupplier;
+import java.time.Duration;
+import org.apache.iceberg.HasTableOperations;
+import java.io.IOException;
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.format.run.Layout;
+import java.util.List;
+import io.tidemark.node.local.LocalCluster;
+import java.util.Map;
+import io.tidemark.client.Match;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import io.tidemark.interop.source.ParcelSource;
+import java.nio.file.Path;
+import org.apache.iceberg.rest.RESTCatalog;
+import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.interop.source.Scrape;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.client.TidemarkClient;
+import java.util.TreeMap;
+import io.tidemark.client.Verification;
+import io.tidemark.bench.measure.Latency;
+import io.tidemark.bench.measure.Rise;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.client.Rows;
+import io.tidemark.client.Verification;
+import java.util.function.DoubleSupplier;
+import io.tidemark.client.Table;
+import io.tidemark.client.http.Json;
+import picocli.CommandLine.Command;
+
+@Command(name = "follow", description = "Follows a large Iceberg table in a REST catalog while a stock writer commits to it.")
+final class FollowBench implements Callable<Integer> {
+    private static final Duration HALF_CYCLE = Duration.ofSeconds(4);
+    private static final Duration WARM_UP = Duration.ofSeconds(30);
+
+    @Option(names = "--dir", required = true, description = "An empty folder for the source and the cluster.")
+    private Path dir;
+
+    @Option(names = "--files")
+    private int files = 240_000;
+
+    @Option(names = "--rows-per-file")
+    private int rowsPerFile = 100;
+
+    @Option(names = "--snapshots-per-second")
+    private double rate = 7;
+
+    @Option(names = "--seconds", description = "Of commits whose coverage and cost are measured.")
+    private int seconds = 60;
+
+    @Option(names = "--builds", description = "Of both indexes, on the followed table and on an import of it, in turn.")
+    private int builds = 3;
+
+    @Option(names = "--cycles", description = "Of commits with the cluster frozen, and then with it following.")
+    private int cycles = 20;
+
+    @Option(names = "--deletes", description = "Each commit also has equality deletes for old rows.")
+    private boolean deletes;
+
+    @Option(names = "--store-delay", description = "Adds S3's latency to each request of the nodes.")
+    private boolean storeDelay;
+
+    private final ObjectNode report = Json.object();
+
+    @Override
+    public Integer call() throws IOException {
+        Path lake = dir.toAbsolutePath().resolve("lake");
+        try (SystemScheduler scheduler = new SystemScheduler();
+                RestCatalogServer catalog = new RestCatalogServer(dir.resolve("catalog"), lake.toString());
+                RESTCatalog writers = StockClients.connect("lake", catalog.uri(), Map.of())) {
+            ParcelSource source = new ParcelSource(writers, files, rowsPerFile);
+            LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
+                    .workers(2)
+                    .slots(2)
+                    .serverHeapMib(3072)
+                    .workerHeapMib(2048)
+                    .allow(lake.toUri().toString())
+                    .catalog("lake", catalog.restProperties(dir.resolve("lake.properties")))
+                    .nodeArguments(storeDelay ? List.of("--store-delay") : List.of())
+                    .build());
+            try (TidemarkClient client = InteropBench.connect(cluster)) {
+                report.put("files", files).put("rows", source.liveRows());
+                long startNanos = System.nanoTime();
+                Table table = client.follow("parcels", "lake", ParcelSource.NAME, null);
+                report.put("start_seconds", Window.since(startNanos).seconds());
+                compareBuilds(client, table, source);
+                CommitStream stream = new CommitStream(source, scheduler, rate, deletes);
+                stream.runUntilCovered(WARM_UP, table::info);
+                measureFollowing(stream, table, cluster, catalog);
+                measureRise(stream, cluster);
+                report.put("ok", isExact(table, source));
+            } finally {
+                cluster.down();
+            }
+        }
+        System.out.println(report);
+        return report.path("ok").asBoolean() ? 0 : 1;
+    }
+
+    private void compareBuilds(TidemarkClient client, Table followed, ParcelSource source) {
+        if (builds > 0) {
+            String metadata = ((HasTableOperations) source.table()).operations().current().metadataFileLocation();
+            client.post("/iceberg/imports", Map.of("table", "imported", "source", metadata, "format", "iceberg"));
+            for (int i = 0; i < builds; i++) {
+                for (Table table : List.of(client.table("imported"), followed)) {
+                    report.withArray("build_seconds_" + (table.equals(followed) ? "followed" : "imported")).add(buildBoth(table));
+                    List.of("id", "postcode").forEach(index -> table.index(index).drop());
+                }
+            }
+            client.table("imported").drop();
+        }
+        buildBoth(followed);
+    }
+
+    private static double buildBoth(Table table) {
+        long startNanos = System.nanoTime();
+        table.createIndex(IndexDefinition.of("id", "id").layout(Layout.HASH));
+        table.createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
+        table.index("id").awaitReady();
+        return Window.since(startNanos).seconds();
+    }
+
+    private void measureFollowing(CommitStream stream, Table table, LocalCluster cluster, RestCatalogServer catalog) {
+        Map<String, DoubleSupplier> counters = new TreeMap<>(Map.of(
+                "store_requests", () -> sum(cluster, "tidemark_store_requests_total"),
+                "store_bytes", () -> sum(cluster, "tidemark_store_bytes_total"),
+                "full_comparisons", () -> sum(cluster, "tidemark_follow_full_comparisons_total"),
+                "catalog_requests", catalog::requestsOfFollowers,
+                "cpu_ms", () -> cluster.running().stream().mapToLong(node -> node.info().totalCpuDuration().orElseThrow().toMillis()).sum()));
+        Map<String, Double> before = new TreeMap<>();
+        counters.forEach((name, counter) -> before.put(name, counter.getAsDouble()));
+        long startNanos = System.nanoTime();
+        Window window = stream.runUntilCovered(Duration.ofSeconds(seconds), table::info);
+        Latency commits = stream.commits().within(window);
+        ObjectNode each = report.putObject("for_each_snapshot");
+        before.forEach((name, was) -> each.put(name, (Objects.requireNonNull(counters.get(name)).getAsDouble() - was) / commits.count()));
+        report.put("snapshots_per_second", commits.count() / window.seconds())
+                .putPOJO("covered_ms", stream.coverage().within(Window.since(startNanos)))
+                .putPOJO("source_commit_ms", commits);
+    }
+
+    /** What piles up while the cluster is frozen is followed in the next window, which counts against it. */
+    private void measureRise(CommitStream stream, LocalCluster cluster) throws IOException {
+        List<Rise.Cycle> done = new ArrayList<>();
+        for (int i = 0; i < cycles; i++) {
+            Window frozen;
+            signal("STOP", cluster);
+            try {
+                frozen = stream.run(HALF_CYCLE);
+            } finally {
+                signal("CONT", cluster);
+            }
+            done.add(new Rise.Cycle(frozen, List.of(stream.run(HALF_CYCLE))));
+        }
+        if (cycles > 0) {
+            report.putPOJO("source_commit_ms_alone", stream.commits().within(done.stream().map(Rise.Cycle::idle).toList()))
+                    .putPOJO("source_commit_ms_followed", stream.commits().within(done.stream().flatMap(cycle -> cycle.treated().stream()).toList()))
+                    .putPOJO("source_p99_rise", Rise.of(stream.commits(), done))
+                    .putPOJO("source_p99_rise_by_chance", Rise.of(stream.commits(), done.stream().map(Rise.Cycle::control).toList()));
+        }
+    }
+
+    private boolean isExact(Table table, ParcelSource source) {
+        Verification verified = table.index("id").verify();
+        try (Rows last = table.index("id").lookup(Match.equalTo(source.lastId()));
+                Rows first = table.index("id").lookup(Match.equalTo(ParcelSource.idOf(0)))) {
+            return verified.exact() && verified.rows() == source.liveRows() && last.stream().count() == 1 && first.stream().count() == (deletes ? 0 : 1);
+        }
+    }
+
+    private static void signal(String signal, LocalCluster cluster) throws IOException {
+        String pids = cluster.running().stream().map(node -> String.valueOf(node.pid())).collect(Collectors.joining(" "));
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().onExit().join();
+    }
+
+    private static double sum(LocalCluster cluster, String metric) {
+        return cluster.nodes().stream().mapToDouble(node -> Scrape.sum(node.url(), metric)).sum();
+    }
+}
