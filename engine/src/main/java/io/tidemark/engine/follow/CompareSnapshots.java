@@ -90,14 +90,14 @@ public record CompareSnapshots(String layout, List<String> listings)
         List<SourceFile> added = Difference.minus(come, gone, SourceFile::key);
         long oldest = added.stream()
                 .filter(SourceFile::holdsRows)
-                .mapToLong(file -> file.placement().sequence())
+                .mapToLong(file -> file.provenance().sequence())
                 .min()
                 .orElse(Long.MAX_VALUE);
         List<SourceManifest> recent = step.all.stream()
                 .filter(manifest -> manifest.deletes() && manifest.sequence() >= oldest)
                 .toList();
         List<SourceFile> standing = read(recent, node, source).stream()
-                .filter(deletes -> deletes.placement().sequence() >= oldest)
+                .filter(deletes -> deletes.provenance().sequence() >= oldest)
                 .toList();
         return new Difference(
                 added,

@@ -73,7 +73,7 @@ final class DeathSearch {
         }
         List<Target> targets = ids.stream()
                 .map(this::target)
-                .sorted(Comparator.comparing(target -> target.placement().partition()))
+                .sorted(Comparator.comparing(target -> target.provenance().partition()))
                 .toList();
         return Groups.packed(
                         targets,
@@ -99,7 +99,7 @@ final class DeathSearch {
     private static @Nullable String partitionOf(Deletion equality) {
         return equality.file().deletesEverywhere()
                 ? null
-                : equality.file().placement().partition();
+                : equality.file().provenance().partition();
     }
 
     private void findByPosition(List<Deletion> deletions) {
@@ -139,7 +139,7 @@ final class DeathSearch {
                     Scope.of(deletion),
                     deletion,
                     BinaryOperator.maxBy(Comparator.comparingLong(
-                            each -> each.file().placement().sequence())));
+                            each -> each.file().provenance().sequence())));
         }
         for (Deletion deletion : widest.values()) {
             boolean onlyNewFiles = deletion.role() == Deletion.Role.STANDING
@@ -169,7 +169,7 @@ final class DeathSearch {
         Stream<Deletion> equalities = Stream.concat(
                         Stream.of(Optional.<String>empty()),
                         read.stream()
-                                .map(target -> Optional.of(target.placement().partition())))
+                                .map(target -> Optional.of(target.provenance().partition())))
                 .distinct()
                 .flatMap(partition -> byEquality.getOrDefault(partition, List.of()).stream())
                 .filter(deletion -> read.stream().anyMatch(deletion::appliesTo));

@@ -19,6 +19,6 @@ public record Deletion(SourceFile file, int step, Role role) {
         };
         return together
                 && step < target.endStep()
-                && file.appliesTo(target.file().source().location(), target.placement());
+                && file.appliesTo(target.file().source().location(), target.provenance());
     }
 }

@@ -157,7 +157,7 @@ public final class Follower {
         }
     }
 
-    /** The source's cleanup may take the files of what was its current snapshot, so a failure counts only if that stays. */
+    /** The source's cleanup may take the files of what was its current snapshot, so a failure counts only if it stays. */
     private SourceHead reachCurrent() {
         SourceHead head = look();
         if (stuck instanceof Stuck last) {
@@ -167,28 +167,29 @@ public final class Follower {
             }
         }
         stuck = null;
-        for (int attempt = 1; ; attempt++) {
-            long startNanos = term.scheduler().nanoTime();
-            try {
-                reach(head);
-                return head;
-            } catch (TidemarkException e) {
-                if (e.code() == ErrorCode.UNAVAILABLE) {
-                    throw e;
-                }
-                long tried = head.current().id();
-                head = look();
-                if (attempt == ATTEMPTS || (tried == head.current().id() && Mirror.liesInSource(e))) {
-                    stuck = new Stuck(
-                            tried,
-                            e,
-                            term.scheduler().nanoTime(),
-                            term.scheduler().since(startNanos));
-                    throw e;
-                }
-            }
-        }
-    }
+String lastFailure = "";
+for (int attempt = 1; ; attempt++) {
+long startNanos = term.scheduler().nanoTime();
+try {
+reach(head);
+return head;
+} catch (TidemarkException e) {
+if (e.code() == ErrorCode.UNAVAILABLE) {
+throw e;
+}
+long tried = head.current().id();
+head = look();
+if (Mirror.liesInSource(e) && (tried == head.current().id() || lastFailure.equals(e.getMessage()))) {
+stuck = new Stuck(tried, e, term.scheduler().nanoTime(), term.scheduler().since(startNanos));
+throw e;
+}
+if (attempt == ATTEMPTS) {
+throw ErrorCode.UNAVAILABLE.error("The source changes faster than it can be read. " + e.getMessage(), e);
+}
+lastFailure = e.getMessage();
+}
+}
+}
 
     private SourceHead look() {
         SourceHead head = term.node().sources().look(following().source());

@@ -2,7 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.TableState;
 import java.util.Comparator;
 import java.util.Map;
@@ -13,24 +13,24 @@ import org.pcollections.TreePSet;
 
 /** The data files of one snapshot, found as delete files name them. Immutable. The sequencer derives it from its state. */
 record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
-    record Entry(long id, String location, Placement placement) {
+    record Entry(long id, String location, Provenance provenance) {
         SourceFile.Key key() {
-            return new SourceFile.Key(location, null, placement);
+            return new SourceFile.Key(location, null, provenance);
         }
     }
 
     private static final LiveFiles EMPTY = new LiveFiles(
             TreePSet.empty(Comparator.comparing(Entry::location).thenComparingLong(Entry::id)),
-            TreePSet.empty(Comparator.comparing((Entry entry) -> entry.placement.partition())
-                    .thenComparingLong(entry -> entry.placement.sequence())
+            TreePSet.empty(Comparator.comparing((Entry entry) -> entry.provenance.partition())
+                    .thenComparingLong(entry -> entry.provenance.sequence())
                     .thenComparingLong(Entry::id)));
 
     static LiveFiles of(TableState state) {
         LiveFiles live = EMPTY;
-        for (Map.Entry<Long, Placement> placement :
-                Objects.requireNonNull(state.following()).placements().entrySet()) {
-            DataFile file = Objects.requireNonNull(state.file(placement.getKey()));
-            live = live.plus(new Entry(file.id(), file.source().location(), placement.getValue()));
+        for (Map.Entry<Long, Provenance> provenance :
+                Objects.requireNonNull(state.following()).provenances().entrySet()) {
+            DataFile file = Objects.requireNonNull(state.file(provenance.getKey()));
+            live = live.plus(new Entry(file.id(), file.source().location(), provenance.getValue()));
         }
         return live;
     }
@@ -44,13 +44,13 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
     }
 
     Stream<Entry> at(String location) {
-        return from(byLocation, new Entry(-1, location, new Placement(0, "")))
+        return from(byLocation, new Entry(-1, location, new Provenance(0, "")))
                 .takeWhile(entry -> entry.location.equals(location));
     }
 
     /** The files that these equality deletes apply to. */
     Stream<Entry> olderThan(SourceFile deletes) {
-        Predicate<Entry> applies = entry -> deletes.appliesTo(entry.location, entry.placement);
+        Predicate<Entry> applies = entry -> deletes.appliesTo(entry.location, entry.provenance);
         return deletes.deletesEverywhere()
                 ? byPartition.stream().filter(applies)
                 : from(
@@ -58,9 +58,9 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
                                 new Entry(
                                         -1,
                                         "",
-                                        new Placement(
+                                        new Provenance(
                                                 Long.MIN_VALUE,
-                                                deletes.placement().partition())))
+                                                deletes.provenance().partition())))
                         .takeWhile(applies);
     }
 

@@ -121,11 +121,11 @@ final class Mirror {
                 .toList();
         List<SourceFile> all = workers.runAll(tasks, tasks.size() == 1).stream()
                 .flatMap(entries -> entries.list().stream())
-                .sorted(Comparator.comparingLong(file -> file.placement().sequence()))
+                .sorted(Comparator.comparingLong(file -> file.provenance().sequence()))
                 .toList();
         List<LiveFiles.Entry> had = List.copyOf(live().byLocation());
         List<SourceFile> removed = Difference.minus(had, LiveFiles.Entry::key, all, SourceFile::key).stream()
-                .map(entry -> new SourceFile(entry.location(), 0, 0, entry.placement(), Map.of(), null))
+                .map(entry -> new SourceFile(entry.location(), 0, 0, entry.provenance(), Map.of(), null))
                 .toList();
         Difference difference =
                 new Difference(Difference.minus(all, SourceFile::key, had, LiveFiles.Entry::key), removed, List.of());

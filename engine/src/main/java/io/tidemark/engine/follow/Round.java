@@ -5,7 +5,7 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Some consecutive snapshots on their way into one record: which file gets which id, and what lives after each. */
 final class Round {
 
-    private record Newcomer(DataFile file, Placement placement, int step) {}
+    private record Newcomer(DataFile file, Provenance provenance, int step) {}
 
     private final TableState before;
     private final List<SnapshotsFollowed.Step> steps = new ArrayList<>();
@@ -47,7 +47,7 @@ final class Round {
         for (SourceFile file : difference.removed()) {
             if (file.holdsRows()) {
                 remove(live.at(file.location())
-                        .filter(entry -> entry.placement().equals(file.placement()))
+                        .filter(entry -> entry.provenance().equals(file.provenance()))
                         .findFirst()
                         .orElseThrow(() -> ErrorCode.INVALID.error(
                                 "The source has removed " + file.location() + ", which it did not have")));
@@ -57,7 +57,7 @@ final class Round {
         }
         for (SourceFile file : difference.added()) {
             if (file.holdsRows()) {
-                add(footers.apply(file), file.placement());
+                add(footers.apply(file), file.provenance());
             } else {
                 deletions.add(new Deletion(file, lastStep(), Deletion.Role.ADDED));
             }
@@ -69,12 +69,12 @@ final class Round {
     /** Removes a file in the last step and adds it again, with no dead rows. Returns its new id. */
     long renew(long id) {
         Target old = target(id, null);
-        remove(new LiveFiles.Entry(id, old.file().source().location(), old.placement()));
-        return add(old.file().source(), old.placement());
+        remove(new LiveFiles.Entry(id, old.file().source().location(), old.provenance()));
+        return add(old.file().source(), old.provenance());
     }
 
     SnapshotsFollowed change(SnapshotsFollowed.@Nullable Vectors vectors) {
-        return new SnapshotsFollowed(SnapshotsFollowed.basisOf(before), steps, vectors);
+        return new SnapshotsFollowed( steps, vectors);
     }
 
     TableState before() {
@@ -100,20 +100,20 @@ final class Round {
     Target target(long id, int @Nullable [] suspects) {
         int endStep = removedIn.getOrDefault(id, steps.size());
         if (newcomers.get(id) instanceof Newcomer added) {
-            return new Target(added.file, added.placement, added.step, endStep, suspects);
+            return new Target(added.file, added.provenance, added.step, endStep, suspects);
         }
-        Placement placement =
-                Objects.requireNonNull(before.following()).placements().get(id);
+        Provenance provenance =
+                Objects.requireNonNull(before.following()).provenances().get(id);
         return new Target(
-                Objects.requireNonNull(before.file(id)), Objects.requireNonNull(placement), -1, endStep, suspects);
+                Objects.requireNonNull(before.file(id)), Objects.requireNonNull(provenance), -1, endStep, suspects);
     }
 
-    private long add(ParquetSource source, Placement placement) {
+    private long add(ParquetSource source, Provenance provenance) {
         long id = before.files().nextId() + newcomers.size();
         newcomers.put(
-                id, new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), placement, lastStep()));
-        steps.getLast().added().add(new SnapshotsFollowed.Added(source, placement));
-        live = live.plus(new LiveFiles.Entry(id, source.location(), placement));
+                id, new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), provenance, lastStep()));
+        steps.getLast().added().add(new SnapshotsFollowed.Added(source, provenance));
+        live = live.plus(new LiveFiles.Entry(id, source.location(), provenance));
         return id;
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +12,4 @@ import org.jspecify.annotations.Nullable;
  * @param suspects the only positions that equality deletes can match; null if any may
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Target(DataFile file, Placement placement, int firstStep, int endStep, int @Nullable [] suspects) {}
+public record Target(DataFile file, Provenance provenance, int firstStep, int endStep, int @Nullable [] suspects) {}

@@ -1,7 +1,7 @@
 package io.tidemark.engine.source;
 
 import io.tidemark.store.Slice;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ public record SourceFile(
         String location,
         long size,
         long rows,
-        Placement placement,
+        Provenance provenance,
         Map<Integer, String> partitionValues,
         @Nullable Deletes deletes) {
     /**
@@ -32,10 +32,10 @@ public record SourceFile(
             @Nullable Slice blob) {}
 
     /** The same for two entries of one file, however each manifest spells the rest. */
-    public record Key(String location, @Nullable Slice blob, Placement placement) {}
+    public record Key(String location, @Nullable Slice blob, Provenance provenance) {}
 
     public Key key() {
-        return new Key(location, deletes == null ? null : deletes.blob, placement);
+        return new Key(location, deletes == null ? null : deletes.blob, provenance);
     }
 
     public boolean holdsRows() {
@@ -59,12 +59,12 @@ public record SourceFile(
     }
 
     /** Iceberg's rule for whether these deletes apply to a data file. */
-    public boolean appliesTo(String dataLocation, Placement data) {
-        boolean samePartition = placement.partition().equals(data.partition());
+    public boolean appliesTo(String dataLocation, Provenance data) {
+        boolean samePartition = provenance.partition().equals(data.partition());
         if (!deletesByPosition()) {
-            return data.sequence() < placement.sequence() && (samePartition || deletesEverywhere());
+            return data.sequence() < provenance.sequence() && (samePartition || deletesEverywhere());
         }
-        return data.sequence() <= placement.sequence()
+        return data.sequence() <= provenance.sequence()
                 && (referenced() == null ? samePartition : dataLocation.equals(referenced()));
     }
 }

@@ -14,7 +14,7 @@ import io.tidemark.iceberg.metadata.PositionDeletes;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -172,7 +172,7 @@ record IcebergReader(SourceLayout layout, StoreFileIO io, ObjectStore store, Par
                 location,
                 file.fileSizeInBytes(),
                 file.recordCount(),
-                new Placement(Objects.requireNonNullElse(file.dataSequenceNumber(), 0L), partition.toString()),
+                new Provenance(Objects.requireNonNullElse(file.dataSequenceNumber(), 0L), partition.toString()),
                 values,
                 file instanceof DeleteFile deletes ? describe(deletes, location, spec) : null);
     }

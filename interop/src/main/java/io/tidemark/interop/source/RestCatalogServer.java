@@ -156,8 +156,12 @@ public final class RestCatalogServer implements AutoCloseable {
             case "POST /v1/namespaces/db/tables" ->
                 CatalogHandlers.createTable(
                         catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class));
-            // Clients' reports of their scans and commits.
-            default -> Map.of();
+            default -> {
+if (!path.endsWith("/metrics")) {
+throw new NoSuchTableException("There is nothing at %s", path);
+}
+yield Map.of();
+}
         };
     }
 

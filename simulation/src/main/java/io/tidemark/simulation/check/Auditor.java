@@ -1,5 +1,6 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
@@ -62,6 +63,7 @@ final class Auditor implements TableSource {
         state = after;
         switch (change) {
             case Committed _ -> audit(after.instant());
+case SnapshotsFollowed followed -> after.snapshots().descendingKeySet().stream().limit(followed.steps().size()).forEach(this::audit);
             case Compacted _, VectorsGrown _, Settled _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());

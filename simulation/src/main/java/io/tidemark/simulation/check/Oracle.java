@@ -1,5 +1,8 @@
 package io.tidemark.simulation.check;
 
+import java.util.Collections;
+import io.tidemark.simulation.source.ModelSource;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -53,6 +56,7 @@ public final class Oracle implements StoreWatcher {
     private final Set<String> sabotaged = new HashSet<>();
     private final Set<String> hidden = new HashSet<>();
     private long slots;
+    private @Nullable ModelSource source;
     private long acknowledged;
 
     Oracle(World world, ObjectStore objects, ReadCache auditCache, Schema schema) {
@@ -63,7 +67,11 @@ public final class Oracle implements StoreWatcher {
         this.paths = new RecordPaths(world);
     }
 
-    public TableModel model() {
+    public void follow(ModelSource followed) {
+source = followed;
+}
+
+public TableModel model() {
         return model;
     }
 
@@ -224,7 +232,13 @@ public final class Oracle implements StoreWatcher {
     private void record(Change change, long timeMillis) {
         TableState before = state();
         TableState after = StateMachine.apply(before, change, timeMillis);
-        states.add(after);
+        // Snapshots of a source skip instants, which show the table as it was before.
+states.addAll(Collections.nCopies((int) after.instant() - states.size(), before));
+states.add(after);
+if (source != null) {
+ModelSource followed = source;
+after.snapshots().tailMap(before.instant(), false).forEach((instant, snapshot) -> model.mirror(instant, snapshot.id(), followed.rowsOf(snapshot.id())));
+}
         world.note(() -> "instant " + after.instant() + ": " + change);
         if (change instanceof Committed commit) {
             String id = commit.claim().requestId();

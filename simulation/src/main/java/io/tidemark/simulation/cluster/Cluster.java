@@ -1,5 +1,7 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.ModelSources;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -43,6 +45,7 @@ public final class Cluster {
     private final TableDefinition table;
     private final Settings settings;
     private final Oracles oracles;
+private final ModelSource source;
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
 
@@ -52,6 +55,7 @@ public final class Cluster {
         this.network = new Network(world, faults);
         this.table = new TableDefinition(TABLE, schema, retention);
         this.settings = settings;
+this.source = new ModelSource(schema, objects);
         this.oracles = new Oracles(world, objects, TABLE, schema);
     }
 
@@ -75,7 +79,12 @@ public final class Cluster {
         return new Client(this, newProcess(name));
     }
 
-    public World world() {
+    /** An Iceberg table with the same columns, which stays empty unless the story follows it. */
+public ModelSource source() {
+return source;
+}
+
+public World world() {
         return world;
     }
 
@@ -140,8 +149,8 @@ public final class Cluster {
                 return network.send(process, call, timeout, () -> machine(url).receiveAsWorker(message));
             }
         };
-        return new NodeContext(
-                process, oddity.viewOf(storeOf(process)), cache, transport, new CompositeMeterRegistry(), settings);
+        ObjectStore store = oddity.viewOf(source.afterCleanup(storeOf(process)));
+return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings).following(new ModelSources(source, process, world.dice()));
     }
 
     <T> T send(

@@ -271,7 +271,7 @@ final class Mutations {
                     "Take the workers' word",
                     new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
 
-    static final List<Mutation> ALL = Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP, NEIGHBOURS)
+    static final List<Mutation> ALL = Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -1,5 +1,9 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.engine.command.FollowCommand;
+import java.util.stream.IntStream;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.engine.Settings;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -21,6 +25,7 @@ public final class RandomRun {
     private final Cluster cluster;
     private final RowMaker rows;
     private final Retention retention;
+private final boolean followed;
     private final List<Client> users = new ArrayList<>();
 
     public RandomRun(World world) {
@@ -29,8 +34,9 @@ public final class RandomRun {
         Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY);
         retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
-        world.note(() -> shape + " " + retention + " " + settings);
-        this.cluster = new Cluster(world, shape.schema(), retention, settings);
+        followed = dice.chance(0.15);
+world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
+        this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
     }
 
@@ -59,12 +65,45 @@ public final class RandomRun {
 
     private void direct(Client director) {
         Nemesis nemesis = new Nemesis(cluster);
+if (followed) {
+followSource(director);
+}
         if (dice.chance(0.2)) {
             cluster.addWorker(
                     dice.among(Oddity.BLIND, Oddity.STALE_MOUNT, Oddity.SMALL_HEAP, Oddity.OTHER_VERSION),
                     dice.between(1, 3));
         }
         List<Neighbour> neighbours = startNeighbours(dice.chance(0.15) ? dice.between(1, 2) : 0);
+if (!followed) {
+startWriters();
+}
+        for (int i = 0; i < 2; i++) {
+            Client reader = user("reader-" + i);
+            repeat(reader, Duration.ofMillis(1500), new Reader(cluster, reader)::step);
+            Client operator = user("operator-" + i);
+            repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
+        }
+        if (dice.chance(0.95)) {
+            nemesis.begin();
+            repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);
+        }
+        director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
+        // Users die in the middle of whatever they do. What they have sent may still arrive.
+        users.forEach(user -> user.process().kill());
+if (followed) {
+new SourceReads(cluster, director).awaitLatest();
+}
+        new Ending(
+                        cluster,
+                        director,
+                        neighbours.stream()
+                                .flatMap(one -> one.oracle().stream())
+                                .toList())
+                .run();
+
+    }
+
+    private void startWriters() {
         if (dice.chance(0.4)) {
             Client importer = user("importer");
             importer.process().launch(() -> Client.succeeds(new Writer(importer, dice, rows, 1)::importFiles));
@@ -80,29 +119,26 @@ public final class RandomRun {
         if (dice.chance(0.15)) {
             startStragglers();
         }
-        for (int i = 0; i < 2; i++) {
-            Client reader = user("reader-" + i);
-            repeat(reader, Duration.ofMillis(1500), new Reader(cluster, reader)::step);
-            Client operator = user("operator-" + i);
-            repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
-        }
-        if (dice.chance(0.95)) {
-            nemesis.begin();
-            repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);
-        }
-        director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
-        // Users die in the middle of whatever they do. What they have sent may still arrive.
-        users.forEach(user -> user.process().kill());
-        new Ending(
-                        cluster,
-                        director,
-                        neighbours.stream()
-                                .flatMap(one -> one.oracle().stream())
-                                .toList())
-                .run();
-    }
+}
 
-    private List<Neighbour> startNeighbours(int count) {
+private void followSource(Client director) {
+ModelSource source = cluster.source();
+SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
+IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
+cluster.oracle().follow(source);
+director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+repeat(user("source"), Duration.ofMillis(dice.among(200, 500, 1200)), writer::step);
+repeat(user("outages"), Duration.ofSeconds(15), () -> {
+source.setAway(true);
+world.after(dice.millis(100, 8000), () -> source.setAway(false));
+});
+for (int i = 0; i < 2; i++) {
+Client analyst = user("analyst-" + i);
+repeat(analyst, Duration.ofMillis(700), new SourceReads(cluster, analyst)::step);
+}
+}
+
+private List<Neighbour> startNeighbours(int count) {
         List<Cargo> sharedFiles = new ArrayList<>();
         List<Neighbour> neighbours = new ArrayList<>();
         while (neighbours.size() < count) {

@@ -4,7 +4,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.Placement;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -19,29 +19,26 @@ import org.pcollections.TreePMap;
  * Some snapshots of the source, each of which becomes an instant. Their deaths were stamped before this record had its
  * place, so it names its own first instant, and the timeline skips ahead to that.
  *
- * @param basis the instant of the last snapshot followed before these, or 0
  * @param vectors null if no row has died
  */
 public record SnapshotsFollowed(
-        long basis, List<Step> steps, @Nullable Vectors vectors) implements Change {
+         List<Step> steps, @Nullable Vectors vectors) implements Change {
     /**
      * @param sinceMillis when the snapshot became the current one
      * @param added they get the table's next file ids, in this order
      */
     public record Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {}
 
-    public record Added(ParquetSource source, Placement placement) {}
+    public record Added(ParquetSource source, Provenance provenance) {}
 
     /** @param byFile whole vectors, in which the deaths of step n have the instant {@code firstInstant + n} */
     public record Vectors(long pin, long firstInstant, Map<Long, VectorRef> byFile) {}
 
-    public static long basisOf(TableState state) {
-        return state.snapshots().isEmpty() ? 0 : state.snapshots().lastKey();
-    }
+    
 
     @Override
     public Verdict decide(TableState state) {
-        Checks.require(state.following() != null && basis == basisOf(state), "Other snapshots were followed first");
+        
         if (vectors != null) {
             Checks.pin(state, vectors.pin);
             Checks.require(state.instant() < vectors.firstInstant, "The instants of these snapshots have passed");
@@ -56,7 +53,7 @@ public record SnapshotsFollowed(
             draft.skipTo(first + i);
             apply(draft, steps.get(i));
         }
-        if (basis == 0) {
+        if (draft.before.snapshots().isEmpty()) {
             // The source was not empty at the instants before.
             draft.horizon = first;
         }
@@ -68,18 +65,18 @@ public record SnapshotsFollowed(
 
     private static void apply(Draft draft, Step step) {
         Following following = Objects.requireNonNull(draft.following);
-        TreePMap<Long, Placement> placements = following.placements().minusAll(step.removed);
+        TreePMap<Long, Provenance> provenances = following.provenances().minusAll(step.removed);
         step.removed.forEach(id -> draft.files = draft.files.remove(id, draft.instant));
         for (Added added : step.added) {
             long id = draft.files.nextId();
-            placements = placements.plus(id, added.placement);
+            provenances = provenances.plus(id, added.provenance);
             draft.addFile(
                     new DataFile(id, added.source, draft.instant, 0, DataFile.NOT_REMOVED, draft.instant, null),
                     Map.of());
         }
         SourceSnapshot snapshot = step.snapshot;
         draft.following =
-                new Following(following.source(), following.uuid(), snapshot, placements, following.problem());
+                new Following(following.source(), following.uuid(), snapshot, provenances, following.problem());
         long time = draft.snapshots.isEmpty()
                 ? step.sinceMillis
                 : Math.max(

@@ -11,14 +11,14 @@ import org.pcollections.TreePMap;
  *
  * @param uuid tells the source from a later table of the same name
  * @param position the last snapshot followed; null before the first
- * @param placements of the files in the latest instant, by id
+ * @param provenances of the files in the latest instant, by id
  * @param problem why the last attempt to catch up failed, if it did
  */
 public record Following(
         SourceName source,
         String uuid,
         @Nullable SourceSnapshot position,
-        TreePMap<Long, Placement> placements,
+        TreePMap<Long, Provenance> provenances,
         @Nullable String problem) {
     private static final int WIDEST_PRECISION = 38;
 
@@ -30,7 +30,7 @@ public record Following(
     }
 
     public Following withProblem(@Nullable String changed) {
-        return new Following(source, uuid, position, placements, changed);
+        return new Following(source, uuid, position, provenances, changed);
     }
 
     /**

@@ -28,7 +28,9 @@ public final class SourceView {
     }
 
     public boolean followed() {
-        return table.known().following() != null;
+        TableState known = table.known();
+// A table learns of its source before it has any file, and this server may have seen only its first records.
+return (known.following() == null && known.files().nextId() == 0 ? table.timeline().fresh().state() : known).following() != null;
     }
 
     /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
@@ -42,7 +44,7 @@ public final class SourceView {
     public long instantOf(long snapshotId) {
         if (!followed()) {
             throw ErrorCode.INVALID.error(
-                    "Invalid snapshot_id: table '" + table.known().name() + "' follows no Iceberg table. Give at.");
+                    "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no Iceberg table. Give at.");
         }
         return findInstant(snapshotId)
                 .orElseThrow(
@@ -94,7 +96,11 @@ public final class SourceView {
 
     void explainLostFile(String location) {
         if (followed() && Locations.isUri(location)) {
-            ask(new FollowCommand.ExplainLostFile(location));
+            try {
+ask(new FollowCommand.ExplainLostFile(location));
+} catch (TidemarkException e) {
+throw e.code() == ErrorCode.NOT_READY ? ErrorCode.UNAVAILABLE.error("Cannot read " + location + ". " + e.getMessage(), e) : e;
+}
         }
     }
 

@@ -6,4 +6,4 @@ package io.tidemark.timeline.state;
  * @param sequence Iceberg's data sequence number
  * @param partition the same text for the same partition spec and values
  */
-public record Placement(long sequence, String partition) {}
+public record Provenance(long sequence, String partition) {}

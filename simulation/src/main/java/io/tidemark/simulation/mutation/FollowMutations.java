@@ -1,0 +1,56 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+/** The rules of following an Iceberg table. */
+final class FollowMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "follow-own-look",
+                    "A read of the latest waits for a look at the source that began after it",
+                    "Join the look that is under way",
+                    new Edit("SharedRuns", "waiting = null; running = taken != null;", "running = taken != null; if (taken != null) taken.whenComplete((value, failure) -> waiting = null);")),
+            new Mutation(
+                    "follow-late-record",
+                    "Snapshots are recorded only at the instants that their deaths were stamped with",
+                    "Record them later if those have passed",
+                    new Edit("SnapshotsFollowed", "state.instant() < vectors.firstInstant", "true"),
+                    new Edit("SnapshotsFollowed", "draft.instant : vectors.firstInstant", "draft.instant : Math.max(draft.instant, vectors.firstInstant)"))
+                    .after(new Edit("Mirror", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;")),
+            new Mutation(
+                    "follow-standing-deletes",
+                    "Deletes that came during a rewrite apply to its output",
+                    "Apply only the deletes of the same snapshot",
+                    new Edit("Deletion", "case STANDING -> target.firstStep() == step;", "case STANDING -> false;")),
+            new Mutation(
+                    "follow-own-rows",
+                    "Equality deletes spare the rows of their own commit",
+                    "Apply them at an equal sequence number too",
+                    new Edit("SourceFile", "data.sequence() < provenance.sequence()", "data.sequence() <= provenance.sequence()")),
+            new Mutation(
+                    "follow-removed-deletes",
+                    "A removed delete file makes the follower compare the whole snapshot",
+                    "Ignore it",
+                    new Edit("FindDeaths", "found.get(i).mayRevive()", "false")),
+            new Mutation(
+                    "follow-renewal",
+                    "A file in which a row lives again gets a new id",
+                    "Keep its id, and replace its vector",
+                    new Edit("Mirror", "renewed.put(id, round.renew(id))", "renewed.put(id, id)")),
+            new Mutation(
+                    "follow-unindexed-files",
+                    "Equality deletes that go through an index still scan the files of their own round",
+                    "Trust the index alone",
+                    new Edit("DeathSearch", "? round.addedIds().stream()", "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
+            new Mutation(
+                    "follow-lost-file",
+                    "A file that the source has expired fails no build",
+                    "Take it for damage",
+                    new Edit("Follower", "term.lostFiles().explainWith(this::expireIfRemoved);", "")),
+            new Mutation(
+                    "follow-lost-read",
+                    "A read that needs such a file gets `expired`",
+                    "Report the damage",
+                    new Edit("SourceView", "ask(new FollowCommand.ExplainLostFile(location));", "")));
+
+    private FollowMutations() {}
+}

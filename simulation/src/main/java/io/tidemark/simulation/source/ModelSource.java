@@ -1,0 +1,164 @@
+package io.tidemark.simulation.source;
+
+import java.util.ArrayList;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.core.MissingObjectException;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.util.Objects;
+import java.util.Optional;
+import io.tidemark.format.schema.Schema;
+import java.util.Set;
+import io.tidemark.store.Slice;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.UUID;
+import io.tidemark.simulation.model.Cells;
+
+/** The source's catalog: its snapshots, the rows of each, and the objects that its cleanup has deleted. */
+public final class ModelSource {
+    public static final SourceName NAME = new SourceName("lake", "db.events");
+    public static final String UUID = "the-source";
+
+    record Manifest(SourceManifest listed, List<SourceFile> files) {}
+
+    /** @param rows kept by the writer as it goes, and never derived from the files */
+    record Version(SourceSnapshot snapshot, long sequence, List<Manifest> manifests, List<Object[]> rows) {
+        Stream<SourceFile> files() {
+            return manifests.stream().flatMap(manifest -> manifest.files.stream());
+        }
+
+        Stream<String> objects() {
+            return Stream.of(Stream.of(snapshot.listing()), manifests.stream().map(manifest -> manifest.listed.path()), files().map(SourceFile::location)).flatMap(Function.identity());
+        }
+    }
+
+    private final Schema schema;
+private final ObjectStore objects;
+    private final Map<Long, Version> everCommitted = new TreeMap<>();
+    private final Map<Long, Version> retained = new TreeMap<>();
+    private final List<Version> everCurrent = new ArrayList<>();
+    private final Set<String> deleted = new HashSet<>();
+    private boolean away;
+
+    public ModelSource(Schema schema, ObjectStore objects) {
+this.objects = objects;
+        this.schema = schema;
+        Version empty = new Version(SourceSnapshot.none(0), 0, List.of(), List.of());
+        everCommitted.put(SourceSnapshot.NO_ID, empty);
+        everCurrent.add(empty);
+    }
+
+    public List<List<@Nullable Object>> rowsOf(long snapshotId) {
+        return Objects.requireNonNull(everCommitted.get(snapshotId)).rows.stream().map(Cells::row).toList();
+    }
+
+    /** The ids of the snapshots that have been current, in turn. */
+    public List<Long> history() {
+        return everCurrent.stream().map(version -> version.snapshot.id()).toList();
+    }
+
+    public void setAway(boolean isAway) {
+        away = isAway;
+    }
+
+    /** A node's store, without what the source has deleted. The oracle still reads those objects. */
+    public ObjectStore afterCleanup(ObjectStore store) {
+        return new ForwardingStore(store) {
+            @Override
+            public byte[] get(String location) {
+                return super.get(unlessDeleted(location));
+            }
+
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                unlessDeleted(slice.location());
+                super.read(slice, etag, target, targetOffset);
+            }
+
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                return deleted.contains(location) ? Optional.empty() : super.stat(location);
+            }
+        };
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    /** The store itself, since the source's own faults are of no interest. */
+ObjectStore objects() {
+return objects;
+}
+
+Version current() {
+        return everCurrent.getLast();
+    }
+
+    /** The retained ancestors of the current snapshot, from that one back. */
+    List<Version> ancestry() {
+        return Stream.iterate(retained.get(current().snapshot.id()), Objects::nonNull, version -> retained.get(version.snapshot.parentId())).toList();
+    }
+
+    /** A new snapshot, or an older one for a rollback. */
+    void makeCurrent(Version version) {
+        everCommitted.put(version.snapshot.id(), version);
+        retained.put(version.snapshot.id(), version);
+        everCurrent.add(version);
+    }
+
+    void expireAllBut(int newest) {
+        List<Version> kept = ancestry().stream().limit(newest).toList();
+        retained.values().stream().flatMap(Version::objects).forEach(deleted::add);
+        kept.stream().flatMap(Version::objects).forEach(deleted::remove);
+        retained.values().retainAll(kept);
+    }
+
+    SourceHead look() {
+        if (away) {
+            throw ErrorCode.UNAVAILABLE.error("The catalog is away");
+        }
+        return new Head(schema, current().snapshot, Map.copyOf(retained));
+    }
+
+    private String unlessDeleted(String location) {
+        if (deleted.contains(location)) {
+            throw new MissingObjectException(location);
+        }
+        return location;
+    }
+
+    private record Head(Schema schema, SourceSnapshot current, Map<Long, Version> retained) implements SourceHead {
+        @Override
+        public String uuid() {
+            return UUID;
+        }
+
+        @Override
+        public String layout() {
+            return "";
+        }
+
+        @Override
+        public Optional<SourceSnapshot> find(long snapshotId) {
+            return Optional.ofNullable(retained.get(snapshotId)).map(Version::snapshot);
+        }
+
+        @Override
+        public long becameCurrentMillis(SourceSnapshot snapshot) {
+            return snapshot.timeMillis();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** An Iceberg table for the cluster to follow, whose rows are known without applying any delete file. */
+package io.tidemark.simulation.source;
