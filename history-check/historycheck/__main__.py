@@ -105,6 +105,9 @@ def _parser() -> argparse.ArgumentParser:
     remote.add_argument("--worker", action="append", default=[], help="a worker's URL, to count its reads from peers")
     remote.add_argument("--java-writer", help="the URL of a running 'check-history java-writer URL SERVER_URL...'")
     remote.add_argument("--lake", help="a folder or s3://bucket/prefix that the servers --allow, for registered files")
+    remote.add_argument(
+        "--source", type=Path, help="an empty folder for a table to follow; see docs/history-check.md for its catalog"
+    )
 
     commands.add_parser("judge", help="judge a record").add_argument(
         "--dir", type=Path, required=True, help="holds the record"

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 from ..load.api import peek
+from ..load.follower import CATALOG, catalog_properties
 from ..record import Json
 from .clock import Clock
 from .disk import Disk
@@ -45,6 +46,7 @@ class Cluster:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
+        self.source = folder / "source"
         self.java_writer: Node
         self.client_environment: dict[str, str] = {}
         self.network = Network() if separate else None
@@ -65,6 +67,9 @@ class Cluster:
     @contextlib.asynccontextmanager
     async def running(self, store: str, servers: int, workers: int) -> AsyncIterator[None]:
         Path(self.lake).mkdir(parents=True)
+        self.source.mkdir()
+        lines = [f"{key}={value}\n" for key, value in catalog_properties(self.source).items()]
+        (self._folder / "catalog.properties").write_text("".join(lines))
         with self._cleanup:
             if store == "s3":
                 self._minio_port = next(self._ports)
@@ -111,6 +116,7 @@ class Cluster:
         node.command += [str(self._program), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
         node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
+        node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
         node.start()
         self._cleanup.callback(node.kill)
         return node

@@ -23,6 +23,7 @@ async def trial(folder: Path, options: Namespace) -> None:
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
         arguments += [f"--java-writer={cluster.java_writer.url}", f"--lull={options.lull}"]
+        arguments += [f"--source={cluster.source}"]
         clients = await asyncio.create_subprocess_exec(
             sys.executable,
             "-m",

@@ -10,6 +10,7 @@ from .drops import judge_drops
 from .errors import judge_errors
 from .existence import judge_columns, judge_existence
 from .figures import figures
+from .following import judge_following
 from .instants import judge_freshness, judge_retention
 from .limits import judge_limits
 from .order import HighWater
@@ -62,7 +63,10 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
             _judge_recovery(table, calls, verdict)
         all_commits += commits
         all_builds += builds
-    verdict.figures = figures(record, all_commits, all_builds, faults) | {"late_creations": late_creations}
+    followed = {call.table for call in record if call.kind == "follow"}
+    followed_reads = sum(judge_following(by_table[table], verdict) for table in followed)
+    verdict.figures = figures(record, all_commits, all_builds, faults)
+    verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
     return verdict
 
 

@@ -15,6 +15,7 @@ JSON_LINES = "application/x-ndjson"
 _ROUTES = {
     "stats": ("GET", "/stats"),
     "create_table": ("POST", "/tables"),
+    "follow": ("POST", "/follows"),
     "table": ("GET", "/tables/{table}"),
     "drop_table": ("DELETE", "/tables/{table}"),
     "add_column": ("POST", "/tables/{table}/columns"),
@@ -113,6 +114,8 @@ def _decode(request: Json, response: http.client.HTTPResponse, content: bytes, c
         if instant := response.getheader("Tidemark-Instant"):
             reply["header_instant"] = int(instant)
             reply.setdefault("instant", int(instant))
+        if snapshot := response.getheader("Tidemark-Snapshot"):
+            reply["snapshot_id"] = int(snapshot)
         if request.get("addresses") and "rows" in reply:
             # The model knows no addresses, so only their number is judged.
             reply["count"] = len(reply.pop("rows"))

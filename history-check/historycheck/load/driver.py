@@ -11,6 +11,7 @@ from ..record import NO_REPLY, Call, Recorder, now
 from .api import Api
 from .audit import audit
 from .flicker import flicker
+from .follower import Follower
 from .lake import Lake
 from .operator import Builder, Janitor
 from .reader import Reader
@@ -30,6 +31,7 @@ def record(options: Namespace) -> None:
     lake = Lake(options.lake) if options.lake else None
     run = Run(api, options.url, lake, options.seed, options.rate, deadline=now() + _PATIENCE_SECONDS)
     sessions = [Session(run, table) for table in tables(options.seed)]
+    followers = [Follower(run, options.source)] if options.source else []
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
@@ -38,22 +40,26 @@ def record(options: Namespace) -> None:
         run.stopping.set()
 
     try:
-        _together(run, (partial(_create, session) for session in sessions))
+        _together(run, [*(partial(_create, session) for session in sessions), *(one.create for one in followers)])
         run.deadline = float("inf")
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
         clients += [partial(_read_totals, run, worker) for worker in options.worker]
+        clients += [work for follower in followers for work in follower.clients()]
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
         _together(run, (partial(audit, builder, options.lull) for builder in builders))
+        _together(run, (follower.audit for follower in followers))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
     finally:
         for thread in threading.enumerate():
             if thread is not threading.current_thread():
                 thread.join()
+        for follower in followers:
+            follower.close()
         recorder.close()
 
 

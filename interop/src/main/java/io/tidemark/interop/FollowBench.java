@@ -1,43 +1,43 @@
 package io.tidemark.interop;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.tidemark.node.local.ClusterOptions;
-import java.util.stream.Collectors;
-import io.tidemark.interop.source.CommitStream;
-import java.util.function.DoubleSupplier;
-import java.time.Duration;
-import org.apache.iceberg.HasTableOperations;
-import java.io.IOException;
-import io.tidemark.client.IndexDefinition;
-import io.tidemark.format.run.Layout;
-import java.util.List;
-import io.tidemark.node.local.LocalCluster;
-import java.util.Map;
-import io.tidemark.client.Match;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import io.tidemark.interop.source.ParcelSource;
-import java.nio.file.Path;
-import org.apache.iceberg.rest.RESTCatalog;
-import io.tidemark.interop.source.RestCatalogServer;
-import io.tidemark.interop.source.Scrape;
-import io.tidemark.core.SystemScheduler;
-import io.tidemark.client.TidemarkClient;
-import java.util.TreeMap;
-import io.tidemark.client.Verification;
 import io.tidemark.bench.measure.Latency;
 import io.tidemark.bench.measure.Rise;
 import io.tidemark.bench.measure.Window;
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Match;
 import io.tidemark.client.Rows;
-import io.tidemark.client.Verification;
-import java.util.function.DoubleSupplier;
 import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Verification;
 import io.tidemark.client.http.Json;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.run.Layout;
+import io.tidemark.interop.source.CommitStream;
+import io.tidemark.interop.source.ParcelSource;
+import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.interop.source.Scrape;
+import io.tidemark.node.local.ClusterOptions;
+import io.tidemark.node.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-@Command(name = "follow", description = "Follows a large Iceberg table in a REST catalog while a stock writer commits to it.")
+@Command(
+        name = "follow",
+        description = "Follows a large Iceberg table in a REST catalog while a stock writer commits to it.")
 final class FollowBench implements Callable<Integer> {
     private static final Duration HALF_CYCLE = Duration.ofSeconds(4);
     private static final Duration WARM_UP = Duration.ofSeconds(30);
@@ -108,12 +108,15 @@ final class FollowBench implements Callable<Integer> {
 
     private void compareBuilds(TidemarkClient client, Table followed, ParcelSource source) {
         if (builds > 0) {
-            String metadata = ((HasTableOperations) source.table()).operations().current().metadataFileLocation();
+            String metadata =
+                    ((HasTableOperations) source.table()).operations().current().metadataFileLocation();
             client.post("/iceberg/imports", Map.of("table", "imported", "source", metadata, "format", "iceberg"));
             for (int i = 0; i < builds; i++) {
                 for (Table table : List.of(client.table("imported"), followed)) {
-                    report.withArray("build_seconds_" + (table.equals(followed) ? "followed" : "imported")).add(buildBoth(table));
-                    List.of("id", "postcode").forEach(index -> table.index(index).drop());
+                    report.withArray("build_seconds_" + (table.equals(followed) ? "followed" : "imported"))
+                            .add(buildBoth(table));
+                    List.of("id", "postcode")
+                            .forEach(index -> table.index(index).drop());
                 }
             }
             client.table("imported").drop();
@@ -135,14 +138,21 @@ final class FollowBench implements Callable<Integer> {
                 "store_bytes", () -> sum(cluster, "tidemark_store_bytes_total"),
                 "full_comparisons", () -> sum(cluster, "tidemark_follow_full_comparisons_total"),
                 "catalog_requests", catalog::requestsOfFollowers,
-                "cpu_ms", () -> cluster.running().stream().mapToLong(node -> node.info().totalCpuDuration().orElseThrow().toMillis()).sum()));
+                "cpu_ms",
+                        () -> cluster.running().stream()
+                                .mapToLong(node -> node.info()
+                                        .totalCpuDuration()
+                                        .orElseThrow()
+                                        .toMillis())
+                                .sum()));
         Map<String, Double> before = new TreeMap<>();
         counters.forEach((name, counter) -> before.put(name, counter.getAsDouble()));
         long startNanos = System.nanoTime();
         Window window = stream.runUntilCovered(Duration.ofSeconds(seconds), table::info);
         Latency commits = stream.commits().within(window);
         ObjectNode each = report.putObject("for_each_snapshot");
-        before.forEach((name, was) -> each.put(name, (Objects.requireNonNull(counters.get(name)).getAsDouble() - was) / commits.count()));
+        before.forEach((name, was) ->
+                each.put(name, (Objects.requireNonNull(counters.get(name)).getAsDouble() - was) / commits.count()));
         report.put("snapshots_per_second", commits.count() / window.seconds())
                 .putPOJO("covered_ms", stream.coverage().within(Window.since(startNanos)))
                 .putPOJO("source_commit_ms", commits);
@@ -162,10 +172,22 @@ final class FollowBench implements Callable<Integer> {
             done.add(new Rise.Cycle(frozen, List.of(stream.run(HALF_CYCLE))));
         }
         if (cycles > 0) {
-            report.putPOJO("source_commit_ms_alone", stream.commits().within(done.stream().map(Rise.Cycle::idle).toList()))
-                    .putPOJO("source_commit_ms_followed", stream.commits().within(done.stream().flatMap(cycle -> cycle.treated().stream()).toList()))
+            report.putPOJO(
+                            "source_commit_ms_alone",
+                            stream.commits()
+                                    .within(done.stream().map(Rise.Cycle::idle).toList()))
+                    .putPOJO(
+                            "source_commit_ms_followed",
+                            stream.commits()
+                                    .within(done.stream()
+                                            .flatMap(cycle -> cycle.treated().stream())
+                                            .toList()))
                     .putPOJO("source_p99_rise", Rise.of(stream.commits(), done))
-                    .putPOJO("source_p99_rise_by_chance", Rise.of(stream.commits(), done.stream().map(Rise.Cycle::control).toList()));
+                    .putPOJO(
+                            "source_p99_rise_by_chance",
+                            Rise.of(
+                                    stream.commits(),
+                                    done.stream().map(Rise.Cycle::control).toList()));
         }
     }
 
@@ -173,16 +195,26 @@ final class FollowBench implements Callable<Integer> {
         Verification verified = table.index("id").verify();
         try (Rows last = table.index("id").lookup(Match.equalTo(source.lastId()));
                 Rows first = table.index("id").lookup(Match.equalTo(ParcelSource.idOf(0)))) {
-            return verified.exact() && verified.rows() == source.liveRows() && last.stream().count() == 1 && first.stream().count() == (deletes ? 0 : 1);
+            return verified.exact()
+                    && verified.rows() == source.liveRows()
+                    && last.stream().count() == 1
+                    && first.stream().count() == (deletes ? 0 : 1);
         }
     }
 
     private static void signal(String signal, LocalCluster cluster) throws IOException {
-        String pids = cluster.running().stream().map(node -> String.valueOf(node.pid())).collect(Collectors.joining(" "));
-        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().onExit().join();
+        String pids = cluster.running().stream()
+                .map(node -> String.valueOf(node.pid()))
+                .collect(Collectors.joining(" "));
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids)
+                .start()
+                .onExit()
+                .join();
     }
 
     private static double sum(LocalCluster cluster, String metric) {
-        return cluster.nodes().stream().mapToDouble(node -> Scrape.sum(node.url(), metric)).sum();
+        return cluster.nodes().stream()
+                .mapToDouble(node -> Scrape.sum(node.url(), metric))
+                .sum();
     }
 }

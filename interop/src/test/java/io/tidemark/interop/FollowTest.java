@@ -479,9 +479,9 @@ class FollowTest {
                                 expected(IcebergGenerics.read(source).where(filter)));
             }
             // So long a filter leaves room for only two files in a page.
-Expression lengthy = Expressions.notEqual("code", "x".repeat(1_500_000));
-assertThat(served.newScan().filter(lengthy).planFiles()).hasSize(4);
-assertThatThrownBy(() -> served.updateProperties().set("a", "b").commit())
+            Expression lengthy = Expressions.notEqual("code", "x".repeat(1_500_000));
+            assertThat(served.newScan().filter(lengthy).planFiles()).hasSize(4);
+            assertThatThrownBy(() -> served.updateProperties().set("a", "b").commit())
                     .hasMessageContaining("follows rest.db.");
         }
     }

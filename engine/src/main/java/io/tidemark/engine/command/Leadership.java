@@ -26,11 +26,13 @@ public record Leadership(
         IndexJobs indexes = new IndexJobs(term, entries);
         TableJobs jobs = new TableJobs(term, timeline, indexes);
         Builds builds = new Builds(term);
+        Follower follower = new Follower(term, builds.closing());
+        // First, since no job may meet a file that the source has expired before the follower can explain that.
+        follower.start();
         builds.start();
         indexes.start();
         jobs.start();
-        Follower follower = new Follower(term, builds.closing());
-        follower.start();
+
         return new Leadership(
                 term, imports, hashes, entries, builds, jobs, new ReadPins(term), follower, new AlterationGate(term));
     }

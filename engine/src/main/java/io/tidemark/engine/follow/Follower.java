@@ -167,29 +167,34 @@ public final class Follower {
             }
         }
         stuck = null;
-String lastFailure = "";
-for (int attempt = 1; ; attempt++) {
-long startNanos = term.scheduler().nanoTime();
-try {
-reach(head);
-return head;
-} catch (TidemarkException e) {
-if (e.code() == ErrorCode.UNAVAILABLE) {
-throw e;
-}
-long tried = head.current().id();
-head = look();
-if (Mirror.liesInSource(e) && (tried == head.current().id() || lastFailure.equals(e.getMessage()))) {
-stuck = new Stuck(tried, e, term.scheduler().nanoTime(), term.scheduler().since(startNanos));
-throw e;
-}
-if (attempt == ATTEMPTS) {
-throw ErrorCode.UNAVAILABLE.error("The source changes faster than it can be read. " + e.getMessage(), e);
-}
-lastFailure = e.getMessage();
-}
-}
-}
+        String lastFailure = "";
+        for (int attempt = 1; ; attempt++) {
+            long startNanos = term.scheduler().nanoTime();
+            try {
+                reach(head);
+                return head;
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                long tried = head.current().id();
+                head = look();
+                if (Mirror.liesInSource(e) && (tried == head.current().id() || lastFailure.equals(e.getMessage()))) {
+                    stuck = new Stuck(
+                            tried,
+                            e,
+                            term.scheduler().nanoTime(),
+                            term.scheduler().since(startNanos));
+                    throw e;
+                }
+                if (attempt == ATTEMPTS) {
+                    throw ErrorCode.UNAVAILABLE.error(
+                            "The source changes faster than it can be read. " + e.getMessage(), e);
+                }
+                lastFailure = e.getMessage();
+            }
+        }
+    }
 
     private SourceHead look() {
         SourceHead head = term.node().sources().look(following().source());

@@ -74,7 +74,7 @@ final class Round {
     }
 
     SnapshotsFollowed change(SnapshotsFollowed.@Nullable Vectors vectors) {
-        return new SnapshotsFollowed( steps, vectors);
+        return new SnapshotsFollowed(steps, vectors);
     }
 
     TableState before() {
@@ -111,7 +111,8 @@ final class Round {
     private long add(ParquetSource source, Provenance provenance) {
         long id = before.files().nextId() + newcomers.size();
         newcomers.put(
-                id, new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), provenance, lastStep()));
+                id,
+                new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), provenance, lastStep()));
         steps.getLast().added().add(new SnapshotsFollowed.Added(source, provenance));
         live = live.plus(new LiveFiles.Entry(id, source.location(), provenance));
         return id;

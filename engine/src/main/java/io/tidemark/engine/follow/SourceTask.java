@@ -1,8 +1,8 @@
 package io.tidemark.engine.follow;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Task;
@@ -26,11 +26,11 @@ public interface SourceTask<R> extends Task<R> {
     @Override
     default R run(NodeContext node) {
         try {
-return run(node, node.sources().reader(layout(), node.store(), node.parquet()));
-} catch (TidemarkException e) {
-// Reported as damage, a file that only this worker cannot see is not held against the source.
-throw e.getCause() instanceof DamagedObjectException damage ? damage : e;
-}
+            return run(node, node.sources().reader(layout(), node.store(), node.parquet()));
+        } catch (TidemarkException e) {
+            // Reported as damage, a file that only this worker cannot see is not held against the source.
+            throw e.getCause() instanceof DamagedObjectException damage ? damage : e;
+        }
     }
 
     /** Small reads mostly wait, unless the store is a folder. */

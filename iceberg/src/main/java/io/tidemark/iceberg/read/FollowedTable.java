@@ -56,7 +56,7 @@ public final class FollowedTable {
     /** Each page plans again, so they are large. */
     private static final int FILES_PER_PAGE = 20_000;
 
-private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
+    private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
 
     private final Server server;
     private final IcebergSources sources;
@@ -113,44 +113,50 @@ private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
             }
             pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId());
         }
-return reply.setAll(share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), dialect));
-}
+        return reply.setAll(
+                share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), dialect));
+    }
 
     public ObjectNode fetch(JsonNode request, Dialect dialect) {
         JsonNode token = Json.parse(request.path("plan-task").asText());
-if (!(token instanceof ObjectNode known) || !token.path("table").asText().equals(state.id()) || token.path("shares").asLong() < 1) {
-throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
-}
-return share(known, dialect);
-}
+        if (!(token instanceof ObjectNode known)
+                || !token.path("table").asText().equals(state.id())
+                || token.path("shares").asLong() < 1) {
+            throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
+        }
+        return share(known, dialect);
+    }
 
-/**
- * A share of the plan, or tokens for the parts of one that is too large. A file's share depends on its path alone,
- * since an index may become ready between two requests.
- */
-private ObjectNode share(ObjectNode token, Dialect dialect) {
-long share = token.path("share").asLong();
-long shares = token.path("shares").asLong();
-List<FileScanTask> tasks = tasks(token, path -> Math.floorMod(path.hashCode(), shares) == share);
-// Each task and each token repeats the filter.
-int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
-if (tasks.size() <= most || shares > Integer.MAX_VALUE) {
-return page(tasks, token, dialect);
-}
-int parts = Math.min(most, tasks.size() / most + 2);
-ObjectNode reply = page(List.of(), token, dialect);
-for (int part = 0; part < parts; part++) {
-reply.withArray("plan-tasks").add(token.put("share", share + part * shares).put("shares", shares * parts).toString());
-}
-return reply;
-}
+    /**
+     * A share of the plan, or tokens for the parts of one that is too large. A file's share depends on its path alone,
+     * since an index may become ready between two requests.
+     */
+    private ObjectNode share(ObjectNode token, Dialect dialect) {
+        long share = token.path("share").asLong();
+        long shares = token.path("shares").asLong();
+        List<FileScanTask> tasks = tasks(token, path -> Math.floorMod(path.hashCode(), shares) == share);
+        // Each task and each token repeats the filter.
+        int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
+        if (tasks.size() <= most || shares > Integer.MAX_VALUE) {
+            return page(tasks, token, dialect);
+        }
+        int parts = Math.min(most, tasks.size() / most + 2);
+        ObjectNode reply = page(List.of(), token, dialect);
+        for (int part = 0; part < parts; part++) {
+            reply.withArray("plan-tasks")
+                    .add(token.put("share", share + part * shares)
+                            .put("shares", shares * parts)
+                            .toString());
+        }
+        return reply;
+    }
 
-private ObjectNode page(List<FileScanTask> tasks, JsonNode request, Dialect dialect) {
-ObjectNode page = Json.object();
-ArrayNode described = page.putArray("file-scan-tasks");
-JsonNode residual = dialect.residual(metadata.schema(), request);
-Map<String, Integer> deleteNumbers = new HashMap<>();
-for (FileScanTask task : tasks) {
+    private ObjectNode page(List<FileScanTask> tasks, JsonNode request, Dialect dialect) {
+        ObjectNode page = Json.object();
+        ArrayNode described = page.putArray("file-scan-tasks");
+        JsonNode residual = dialect.residual(metadata.schema(), request);
+        Map<String, Integer> deleteNumbers = new HashMap<>();
+        for (FileScanTask task : tasks) {
             ObjectNode one = described.addObject();
             one.set(
                     "data-file",

@@ -1,16 +1,16 @@
 package io.tidemark.interop.source;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import io.tidemark.client.IndexStatus;
-import java.util.List;
-import java.util.Objects;
-import io.tidemark.core.Scheduler;
-import java.util.function.Supplier;
-import io.tidemark.client.TableInfo;
 import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
+import io.tidemark.client.IndexStatus;
+import io.tidemark.client.TableInfo;
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** Commits to a source at a steady rate, and times each commit and how long its file stays uncovered. */
 public final class CommitStream {
@@ -67,8 +67,12 @@ public final class CommitStream {
         CompletableFuture<Window> running = scheduler.fork(() -> run(length));
         while (!running.isDone() || covered < made.size()) {
             TableInfo info = table.get();
-            long followed = Objects.requireNonNull(Objects.requireNonNull(info.follows()).snapshotId());
-            long debt = info.indexes().stream().mapToLong(IndexStatus::debtFiles).max().orElse(0);
+            long followed = Objects.requireNonNull(
+                    Objects.requireNonNull(info.follows()).snapshotId());
+            long debt = info.indexes().stream()
+                    .mapToLong(IndexStatus::debtFiles)
+                    .max()
+                    .orElse(0);
             long through = made.stream().map(Commit::snapshotId).toList().indexOf(followed) - debt;
             for (; covered <= through; covered++) {
                 coverage.add(made.get(covered).acknowledgedNanos);

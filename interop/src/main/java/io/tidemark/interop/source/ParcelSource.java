@@ -1,18 +1,18 @@
 package io.tidemark.interop.source;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ExpireSnapshots;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** A partitioned Iceberg table of many small files, and one stock writer. Row n has the id {@code idOf(n)}. */
 public final class ParcelSource {
@@ -34,13 +34,20 @@ public final class ParcelSource {
     private long deleted;
 
     public ParcelSource(Catalog catalog, int firstFiles, int rowsPerFile) {
-        this.table = catalog.createTable(TableIdentifier.parse(NAME), SCHEMA, PartitionSpec.builderFor(SCHEMA).identity("day").build());
+        this.table = catalog.createTable(
+                TableIdentifier.parse(NAME),
+                SCHEMA,
+                PartitionSpec.builderFor(SCHEMA).identity("day").build());
         this.writer = new SourceFiles(table);
         this.rowsPerFile = rowsPerFile;
         while (files < firstFiles) {
             AppendFiles append = table.newFastAppend();
             int end = Math.min(firstFiles, files + FILES_PER_COMMIT);
-            IntStream.range(files, end).parallel().mapToObj(this::write).toList().forEach(append::appendFile);
+            IntStream.range(files, end)
+                    .parallel()
+                    .mapToObj(this::write)
+                    .toList()
+                    .forEach(append::appendFile);
             append.commit();
             files = end;
         }
@@ -73,19 +80,30 @@ public final class ParcelSource {
         if (!deletes) {
             return table.newAppend().appendFile(file)::commit;
         }
-        List<Object[]> keys = LongStream.range(deleted, deleted += UPSERTS_PER_COMMIT).mapToObj(row -> new Object[] {idOf(row)}).toList();
-        DataFile firstDay = DataFiles.builder(table.spec()).copy(file).withPartitionPath("day=0").build();
-        return table.newRowDelta().addRows(file).addDeletes(writer.equalityDeletes(firstDay, List.of("id"), keys))::commit;
+        List<Object[]> keys = LongStream.range(deleted, deleted += UPSERTS_PER_COMMIT)
+                .mapToObj(row -> new Object[] {idOf(row)})
+                .toList();
+        DataFile firstDay = DataFiles.builder(table.spec())
+                .copy(file)
+                .withPartitionPath("day=0")
+                .build();
+        return table.newRowDelta().addRows(file).addDeletes(writer.equalityDeletes(firstDay, List.of("id"), keys))
+                ::commit;
     }
 
     /** Keeps the metadata file at one size, and so the time of a commit. */
     public void expireSnapshots() {
-        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).retainLast(SNAPSHOTS_KEPT).cleanupLevel(ExpireSnapshots.CleanupLevel.NONE).commit();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(SNAPSHOTS_KEPT)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
     }
 
     private DataFile write(int file) {
         return writer.data(LongStream.range((long) file * rowsPerFile, (file + 1L) * rowsPerFile)
-                .mapToObj(row -> new Object[] {idOf(row), file / FILES_PER_DAY, "P" + Math.floorMod(idOf(row) >> 20, POSTCODES)})
+                .mapToObj(row ->
+                        new Object[] {idOf(row), file / FILES_PER_DAY, "P" + Math.floorMod(idOf(row) >> 20, POSTCODES)})
                 .toList());
     }
 }

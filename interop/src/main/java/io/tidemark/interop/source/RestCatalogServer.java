@@ -157,11 +157,11 @@ public final class RestCatalogServer implements AutoCloseable {
                 CatalogHandlers.createTable(
                         catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class));
             default -> {
-if (!path.endsWith("/metrics")) {
-throw new NoSuchTableException("There is nothing at %s", path);
-}
-yield Map.of();
-}
+                if (!path.endsWith("/metrics")) {
+                    throw new NoSuchTableException("There is nothing at %s", path);
+                }
+                yield Map.of();
+            }
         };
     }
 

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
@@ -31,6 +30,7 @@ import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.Settled;
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -63,7 +63,10 @@ final class Auditor implements TableSource {
         state = after;
         switch (change) {
             case Committed _ -> audit(after.instant());
-case SnapshotsFollowed followed -> after.snapshots().descendingKeySet().stream().limit(followed.steps().size()).forEach(this::audit);
+            case SnapshotsFollowed followed ->
+                after.snapshots().descendingKeySet().stream()
+                        .limit(followed.steps().size())
+                        .forEach(this::audit);
             case Compacted _, VectorsGrown _, Settled _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());

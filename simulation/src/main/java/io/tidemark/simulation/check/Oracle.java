@@ -1,8 +1,5 @@
 package io.tidemark.simulation.check;
 
-import java.util.Collections;
-import io.tidemark.simulation.source.ModelSource;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -13,6 +10,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.TableModel;
 import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
@@ -27,6 +25,7 @@ import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,10 +67,10 @@ public final class Oracle implements StoreWatcher {
     }
 
     public void follow(ModelSource followed) {
-source = followed;
-}
+        source = followed;
+    }
 
-public TableModel model() {
+    public TableModel model() {
         return model;
     }
 
@@ -233,12 +232,15 @@ public TableModel model() {
         TableState before = state();
         TableState after = StateMachine.apply(before, change, timeMillis);
         // Snapshots of a source skip instants, which show the table as it was before.
-states.addAll(Collections.nCopies((int) after.instant() - states.size(), before));
-states.add(after);
-if (source != null) {
-ModelSource followed = source;
-after.snapshots().tailMap(before.instant(), false).forEach((instant, snapshot) -> model.mirror(instant, snapshot.id(), followed.rowsOf(snapshot.id())));
-}
+        states.addAll(Collections.nCopies((int) after.instant() - states.size(), before));
+        states.add(after);
+        if (source != null) {
+            ModelSource followed = source;
+            after.snapshots()
+                    .tailMap(before.instant(), false)
+                    .forEach((instant, snapshot) ->
+                            model.mirror(instant, snapshot.id(), followed.rowsOf(snapshot.id())));
+        }
         world.note(() -> "instant " + after.instant() + ": " + change);
         if (change instanceof Committed commit) {
             String id = commit.claim().requestId();

@@ -1,7 +1,5 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.simulation.source.ModelSource;
-import io.tidemark.simulation.source.ModelSources;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -13,6 +11,8 @@ import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.check.Oracles;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.Network;
@@ -45,7 +45,7 @@ public final class Cluster {
     private final TableDefinition table;
     private final Settings settings;
     private final Oracles oracles;
-private final ModelSource source;
+    private final ModelSource source;
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
 
@@ -55,7 +55,7 @@ private final ModelSource source;
         this.network = new Network(world, faults);
         this.table = new TableDefinition(TABLE, schema, retention);
         this.settings = settings;
-this.source = new ModelSource(schema, objects);
+        this.source = new ModelSource(schema, objects);
         this.oracles = new Oracles(world, objects, TABLE, schema);
     }
 
@@ -80,11 +80,11 @@ this.source = new ModelSource(schema, objects);
     }
 
     /** An Iceberg table with the same columns, which stays empty unless the story follows it. */
-public ModelSource source() {
-return source;
-}
+    public ModelSource source() {
+        return source;
+    }
 
-public World world() {
+    public World world() {
         return world;
     }
 
@@ -150,7 +150,8 @@ public World world() {
             }
         };
         ObjectStore store = oddity.viewOf(source.afterCleanup(storeOf(process)));
-return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings).following(new ModelSources(source, process, world.dice()));
+        return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings)
+                .following(new ModelSources(source, process, world.dice()));
     }
 
     <T> T send(

@@ -19,7 +19,7 @@ public final class TableModel {
     private final List<List<@Nullable Object>> everWritten = new ArrayList<>();
     private final List<Cargo> files = new ArrayList<>();
     private final TreeMap<Long, Long> snapshotByInstant = new TreeMap<>();
-private final Map<String, Long> instantByRequest = new HashMap<>();
+    private final Map<String, Long> instantByRequest = new HashMap<>();
     private final Map<String, String> requestByCargo = new HashMap<>();
 
     public TableModel(List<Integer> keyPositions) {
@@ -57,17 +57,17 @@ private final Map<String, Long> instantByRequest = new HashMap<>();
     }
 
     /** For a followed table: the instant stands for this snapshot of its source. */
-public void mirror(long instant, long snapshotId, List<List<@Nullable Object>> rows) {
-rowsByInstant.put(instant, rows);
-snapshotByInstant.put(instant, snapshotId);
-rows.stream().filter(row -> !everWritten.contains(row)).forEach(everWritten::add);
-}
+    public void mirror(long instant, long snapshotId, List<List<@Nullable Object>> rows) {
+        rowsByInstant.put(instant, rows);
+        snapshotByInstant.put(instant, snapshotId);
+        rows.stream().filter(row -> !everWritten.contains(row)).forEach(everWritten::add);
+    }
 
-public long snapshotAt(long instant) {
-return Objects.requireNonNull(snapshotByInstant.floorEntry(instant)).getValue();
-}
+    public long snapshotAt(long instant) {
+        return Objects.requireNonNull(snapshotByInstant.floorEntry(instant)).getValue();
+    }
 
-public List<List<@Nullable Object>> rowsAt(long instant) {
+    public List<List<@Nullable Object>> rowsAt(long instant) {
         return Objects.requireNonNull(rowsByInstant.floorEntry(instant)).getValue();
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.mutation;
 
 import java.util.List;
+
 /** The rules of following an Iceberg table. */
 final class FollowMutations {
     static final List<Mutation> ALL = List.of(
@@ -8,13 +9,24 @@ final class FollowMutations {
                     "follow-own-look",
                     "A read of the latest waits for a look at the source that began after it",
                     "Join the look that is under way",
-                    new Edit("SharedRuns", "waiting = null; running = taken != null;", "running = taken != null; if (taken != null) taken.whenComplete((value, failure) -> waiting = null);")),
+                    new Edit(
+                            "SharedRuns",
+                            "waiting = null; running = taken != null;",
+                            "running = taken != null; if (taken != null) taken.whenComplete((value, failure) -> waiting = null);")),
             new Mutation(
-                    "follow-late-record",
-                    "Snapshots are recorded only at the instants that their deaths were stamped with",
-                    "Record them later if those have passed",
-                    new Edit("SnapshotsFollowed", "state.instant() < vectors.firstInstant", "true"),
-                    new Edit("SnapshotsFollowed", "draft.instant : vectors.firstInstant", "draft.instant : Math.max(draft.instant, vectors.firstInstant)"))
+                    "follow-confirmed",
+                    "A sequencer that agrees with the source confirms that it still leads",
+                    "Answer without that",
+                    new Edit("Follower", "term.confirmedState();", "")),
+            new Mutation(
+                            "follow-late-record",
+                            "Snapshots are recorded only at the instants that their deaths were stamped with",
+                            "Record them later if those have passed",
+                            new Edit("SnapshotsFollowed", "state.instant() < vectors.firstInstant", "true"),
+                            new Edit(
+                                    "SnapshotsFollowed",
+                                    "draft.instant : vectors.firstInstant",
+                                    "draft.instant : Math.max(draft.instant, vectors.firstInstant)"))
                     .after(new Edit("Mirror", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;")),
             new Mutation(
                     "follow-standing-deletes",
@@ -25,7 +37,10 @@ final class FollowMutations {
                     "follow-own-rows",
                     "Equality deletes spare the rows of their own commit",
                     "Apply them at an equal sequence number too",
-                    new Edit("SourceFile", "data.sequence() < provenance.sequence()", "data.sequence() <= provenance.sequence()")),
+                    new Edit(
+                            "SourceFile",
+                            "data.sequence() < provenance.sequence()",
+                            "data.sequence() <= provenance.sequence()")),
             new Mutation(
                     "follow-removed-deletes",
                     "A removed delete file makes the follower compare the whole snapshot",
@@ -40,7 +55,10 @@ final class FollowMutations {
                     "follow-unindexed-files",
                     "Equality deletes that go through an index still scan the files of their own round",
                     "Trust the index alone",
-                    new Edit("DeathSearch", "? round.addedIds().stream()", "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
+                    new Edit(
+                            "DeathSearch",
+                            "? round.addedIds().stream()",
+                            "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
             new Mutation(
                     "follow-lost-file",
                     "A file that the source has expired fails no build",

@@ -1,30 +1,30 @@
 package io.tidemark.simulation.source;
 
-import java.util.ArrayList;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.store.wrapper.ForwardingStore;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import io.tidemark.core.MissingObjectException;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
-import java.util.Objects;
-import java.util.Optional;
-import io.tidemark.format.schema.Schema;
-import java.util.Set;
-import io.tidemark.store.Slice;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.model.Cells;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import io.tidemark.simulation.model.Cells;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The source's catalog: its snapshots, the rows of each, and the objects that its cleanup has deleted. */
 public final class ModelSource {
@@ -40,12 +40,16 @@ public final class ModelSource {
         }
 
         Stream<String> objects() {
-            return Stream.of(Stream.of(snapshot.listing()), manifests.stream().map(manifest -> manifest.listed.path()), files().map(SourceFile::location)).flatMap(Function.identity());
+            return Stream.of(
+                            Stream.of(snapshot.listing()),
+                            manifests.stream().map(manifest -> manifest.listed.path()),
+                            files().map(SourceFile::location))
+                    .flatMap(Function.identity());
         }
     }
 
     private final Schema schema;
-private final ObjectStore objects;
+    private final ObjectStore objects;
     private final Map<Long, Version> everCommitted = new TreeMap<>();
     private final Map<Long, Version> retained = new TreeMap<>();
     private final List<Version> everCurrent = new ArrayList<>();
@@ -53,7 +57,7 @@ private final ObjectStore objects;
     private boolean away;
 
     public ModelSource(Schema schema, ObjectStore objects) {
-this.objects = objects;
+        this.objects = objects;
         this.schema = schema;
         Version empty = new Version(SourceSnapshot.none(0), 0, List.of(), List.of());
         everCommitted.put(SourceSnapshot.NO_ID, empty);
@@ -61,7 +65,9 @@ this.objects = objects;
     }
 
     public List<List<@Nullable Object>> rowsOf(long snapshotId) {
-        return Objects.requireNonNull(everCommitted.get(snapshotId)).rows.stream().map(Cells::row).toList();
+        return Objects.requireNonNull(everCommitted.get(snapshotId)).rows.stream()
+                .map(Cells::row)
+                .toList();
     }
 
     /** The ids of the snapshots that have been current, in turn. */
@@ -99,17 +105,21 @@ this.objects = objects;
     }
 
     /** The store itself, since the source's own faults are of no interest. */
-ObjectStore objects() {
-return objects;
-}
+    ObjectStore objects() {
+        return objects;
+    }
 
-Version current() {
+    Version current() {
         return everCurrent.getLast();
     }
 
     /** The retained ancestors of the current snapshot, from that one back. */
     List<Version> ancestry() {
-        return Stream.iterate(retained.get(current().snapshot.id()), Objects::nonNull, version -> retained.get(version.snapshot.parentId())).toList();
+        return Stream.iterate(
+                        retained.get(current().snapshot.id()),
+                        Objects::nonNull,
+                        version -> retained.get(version.snapshot.parentId()))
+                .toList();
     }
 
     /** A new snapshot, or an older one for a rollback. */

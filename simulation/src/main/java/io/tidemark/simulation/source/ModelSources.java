@@ -1,24 +1,25 @@
 package io.tidemark.simulation.source;
 
-import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.schema.Column;
-import io.tidemark.simulation.world.Dice;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.format.parquet.ParquetFiles;
-import io.tidemark.format.parquet.ParquetSource;
-import org.roaringbitmap.RoaringBitmap;
 import io.tidemark.core.Scheduler;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.timeline.log.Smile;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceManifest;
-import io.tidemark.timeline.state.SourceName;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.SourceName;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+
 /** How one process sees the source: a look takes time each way, and all else is read from the store. */
 public record ModelSources(ModelSource source, Scheduler process, Dice dice) implements Sources {
     record Positions(Map<String, List<Integer>> byFile) {}
@@ -52,7 +53,13 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
             @Override
             public Map<String, RoaringBitmap> positions(SourceFile deletes) {
                 Map<String, RoaringBitmap> bitmaps = new TreeMap<>();
-                Smile.read(store.get(deletes.location()), Positions.class).byFile.forEach((file, positions) -> bitmaps.put(file, RoaringBitmap.bitmapOf(positions.stream().mapToInt(Integer::intValue).toArray())));
+                Smile.read(store.get(deletes.location()), Positions.class)
+                        .byFile
+                        .forEach((file, positions) -> bitmaps.put(
+                                file,
+                                RoaringBitmap.bitmapOf(positions.stream()
+                                        .mapToInt(Integer::intValue)
+                                        .toArray())));
                 return bitmaps;
             }
 

@@ -1,38 +1,37 @@
 package io.tidemark.simulation.source;
 
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
+import io.tidemark.simulation.source.ModelSource.Manifest;
+import io.tidemark.simulation.source.ModelSource.Version;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.Provenance;
+import io.tidemark.timeline.state.SourceSnapshot;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import io.tidemark.format.schema.Column;
-import io.tidemark.simulation.world.Dice;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.ObjectStore;
 import java.util.Objects;
-import io.tidemark.format.parquet.ParquetWriter;
-import io.tidemark.timeline.state.Provenance;
 import java.util.Set;
-import io.tidemark.timeline.log.Smile;
-import io.tidemark.engine.source.SourceFile;
-import io.tidemark.engine.source.SourceManifest;
-import io.tidemark.timeline.state.SourceSnapshot;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import io.tidemark.simulation.world.World;
-import io.tidemark.simulation.source.ModelSource.Manifest;
-import io.tidemark.simulation.source.ModelSource.Version;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All that writes to the source, one commit at a time. Its rows are partitioned by their second column. */
 public final class SourceWriter {
     private static final String FOLDER = "s3://lake/source/";
 
     private final ModelSource source;
-    
+
     private final World world;
     private final Dice dice;
     private final Supplier<List<Object[]>> newRows;
@@ -41,17 +40,17 @@ public final class SourceWriter {
     private long sequence;
     private int names;
 
-    
     public SourceWriter(ModelSource source, World world, Supplier<List<Object[]>> newRows) {
         this.source = source;
-        
+
         this.world = world;
         this.dice = world.dice();
         this.newRows = newRows;
     }
 
     public void step() {
-        List<SourceFile> data = source.current().files().filter(SourceFile::holdsRows).toList();
+        List<SourceFile> data =
+                source.current().files().filter(SourceFile::holdsRows).toList();
         sequence++;
         switch (data.isEmpty() ? 0 : dice.nextInt(14)) {
             case 0, 1, 2 -> write(false);
@@ -60,7 +59,9 @@ public final class SourceWriter {
             case 7 -> replaceVector(dice.oneOf(data));
             case 8 -> copyOnWrite(dice.oneOf(data));
             case 9, 10 -> rewrite(dice.oneOf(data));
-            case 11 -> source.makeCurrent(dice.oneOf(source.ancestry().stream().limit(4).toList()));
+            case 11 ->
+                source.makeCurrent(
+                        dice.oneOf(source.ancestry().stream().limit(4).toList()));
             case 12 -> commit(List.of(), List.of(data.getFirst()), liveIn(data.getFirst()), List.of());
             default -> source.expireAllBut(dice.among(1, 1, 3));
         }
@@ -76,12 +77,22 @@ public final class SourceWriter {
             if (upsert) {
                 boolean everywhere = dice.chance(0.2);
                 List<Column> columns = source.schema().columns().subList(0, dice.between(1, 2));
-                List<Object[]> keys = own.stream().map(row -> Arrays.copyOf(row, columns.size())).toList();
-                SourceFile.Deletes deletes = new SourceFile.Deletes(columns.stream().map(Column::id).toList(), everywhere, null, null);
-                added.add(new SourceFile(parquet(columns, keys), 0, keys.size(), new Provenance(sequence, everywhere ? "" : partition), Map.of(), deletes));
+                List<Object[]> keys = own.stream()
+                        .map(row -> Arrays.copyOf(row, columns.size()))
+                        .toList();
+                SourceFile.Deletes deletes =
+                        new SourceFile.Deletes(columns.stream().map(Column::id).toList(), everywhere, null, null);
+                added.add(new SourceFile(
+                        parquet(columns, keys),
+                        0,
+                        keys.size(),
+                        new Provenance(sequence, everywhere ? "" : partition),
+                        Map.of(),
+                        deletes));
                 source.current().rows().stream()
                         .filter(row -> everywhere || partitionOf(row).equals(partition))
-                        .filter(row -> keys.stream().anyMatch(key -> Arrays.equals(key, Arrays.copyOf(row, key.length))))
+                        .filter(row ->
+                                keys.stream().anyMatch(key -> Arrays.equals(key, Arrays.copyOf(row, key.length))))
                         .forEach(gone::add);
             }
         });
@@ -93,25 +104,39 @@ public final class SourceWriter {
         String partition = dice.oneOf(data).provenance().partition();
         Map<String, List<Integer>> positions = new TreeMap<>();
         List<Object[]> gone = new ArrayList<>();
-        data.stream().filter(file -> file.provenance().partition().equals(partition) && dice.nextBoolean()).forEach(file -> {
-            int position = dice.nextInt((int) file.rows());
-            positions.put(file.location(), List.of(position));
-            gone.add(rowsOf(file).get(position));
-        });
+        data.stream()
+                .filter(file -> file.provenance().partition().equals(partition) && dice.nextBoolean())
+                .forEach(file -> {
+                    int position = dice.nextInt((int) file.rows());
+                    positions.put(file.location(), List.of(position));
+                    gone.add(rowsOf(file).get(position));
+                });
         commit(List.of(positionFile(positions, partition, null)), List.of(), gone, List.of());
     }
 
-    
     private void replaceVector(SourceFile file) {
-        List<SourceFile> old = source.current().files().filter(deletes -> file.location().equals(deletes.referenced())).toList();
+        List<SourceFile> old = source.current()
+                .files()
+                .filter(deletes -> file.location().equals(deletes.referenced()))
+                .toList();
         int position = dice.nextInt((int) file.rows());
-        List<Integer> positions = Stream.concat(Stream.of(position), old.stream().flatMap(deletes -> Objects.requireNonNull(positionsByFile.get(deletes.location())).values().stream()).flatMap(List::stream)).toList();
-        SourceFile vector = positionFile(Map.of(file.location(), positions), file.provenance().partition(), file.location());
+        List<Integer> positions = Stream.concat(
+                        Stream.of(position),
+                        old.stream()
+                                .flatMap(deletes ->
+                                        Objects.requireNonNull(positionsByFile.get(deletes.location()))
+                                                .values()
+                                                .stream())
+                                .flatMap(List::stream))
+                .toList();
+        SourceFile vector = positionFile(
+                Map.of(file.location(), positions), file.provenance().partition(), file.location());
         commit(List.of(vector), old, List.<Object[]>of(rowsOf(file).get(position)), List.of());
     }
 
     private void copyOnWrite(SourceFile file) {
-        List<Object[]> kept = liveIn(file).stream().filter(_ -> dice.chance(0.7)).toList();
+        List<Object[]> kept =
+                liveIn(file).stream().filter(_ -> dice.chance(0.7)).toList();
         commit(kept.isEmpty() ? List.of() : List.of(dataFile(kept, sequence)), List.of(file), liveIn(file), kept);
     }
 
@@ -119,32 +144,53 @@ public final class SourceWriter {
     private void rewrite(SourceFile file) {
         Version begun = dice.oneOf(source.ancestry().stream()
                 .limit(4)
-                .takeWhile(version -> version.files().anyMatch(file::equals) && positionDeletes(version).equals(positionDeletes(source.current())))
+                .takeWhile(version -> version.files().anyMatch(file::equals)
+                        && positionDeletes(version).equals(positionDeletes(source.current())))
                 .toList());
-        List<Object[]> rows = rowsOf(file).reversed().stream().filter(begun.rows()::contains).toList();
-        commit(rows.isEmpty() ? List.of() : List.of(dataFile(rows, begun.sequence())), List.of(file), List.of(), List.of());
+        List<Object[]> rows =
+                rowsOf(file).reversed().stream().filter(begun.rows()::contains).toList();
+        commit(
+                rows.isEmpty() ? List.of() : List.of(dataFile(rows, begun.sequence())),
+                List.of(file),
+                List.of(),
+                List.of());
     }
 
-    private void commit(List<SourceFile> added, List<SourceFile> removed, List<Object[]> rowsGone, List<Object[]> rowsCome) {
+    private void commit(
+            List<SourceFile> added, List<SourceFile> removed, List<Object[]> rowsGone, List<Object[]> rowsCome) {
         Version parent = source.current();
         boolean merges = dice.chance(0.2);
         List<Manifest> manifests = new ArrayList<>();
         List<SourceFile> toList = new ArrayList<>(added);
         for (Manifest manifest : parent.manifests()) {
             if (merges || !Collections.disjoint(manifest.files(), removed)) {
-                manifest.files().stream().filter(file -> !removed.contains(file)).forEach(toList::add);
+                manifest.files().stream()
+                        .filter(file -> !removed.contains(file))
+                        .forEach(toList::add);
             } else {
                 manifests.add(manifest);
             }
         }
-        toList.stream().collect(Collectors.partitioningBy(SourceFile::holdsRows)).forEach((holdsRows, files) -> {
-            if (!files.isEmpty()) {
-                manifests.add(new Manifest(new SourceManifest(put(Smile.write(files)), sequence, !holdsRows, files.size(), 0, 0, 0), files));
-            }
-        });
-        String listing = put(Smile.write(manifests.stream().map(Manifest::listed).toList()));
-        List<Object[]> rows = Stream.concat(parent.rows().stream().filter(row -> !rowsGone.contains(row)), rowsCome.stream()).toList();
-        source.makeCurrent(new Version(new SourceSnapshot(1_000_000 + sequence, parent.snapshot().id(), sequence, "commit", listing), sequence, manifests, rows));
+        toList.stream()
+                .collect(Collectors.partitioningBy(SourceFile::holdsRows))
+                .forEach((holdsRows, files) -> {
+                    if (!files.isEmpty()) {
+                        manifests.add(new Manifest(
+                                new SourceManifest(
+                                        put(Smile.write(files)), sequence, !holdsRows, files.size(), 0, 0, 0),
+                                files));
+                    }
+                });
+        String listing =
+                put(Smile.write(manifests.stream().map(Manifest::listed).toList()));
+        List<Object[]> rows = Stream.concat(
+                        parent.rows().stream().filter(row -> !rowsGone.contains(row)), rowsCome.stream())
+                .toList();
+        source.makeCurrent(new Version(
+                new SourceSnapshot(1_000_000 + sequence, parent.snapshot().id(), sequence, "commit", listing),
+                sequence,
+                manifests,
+                rows));
     }
 
     private static Set<SourceFile> positionDeletes(Version version) {
@@ -162,17 +208,26 @@ public final class SourceWriter {
     private SourceFile dataFile(List<Object[]> rows, long itsSequence) {
         String location = parquet(source.schema().columns(), rows);
         rowsByFile.put(location, rows);
-        return new SourceFile(location, 0, rows.size(), new Provenance(itsSequence, partitionOf(rows.getFirst())), Map.of(), null);
+        return new SourceFile(
+                location, 0, rows.size(), new Provenance(itsSequence, partitionOf(rows.getFirst())), Map.of(), null);
     }
 
-    private SourceFile positionFile(Map<String, List<Integer>> positions, String partition, @Nullable String referenced) {
+    private SourceFile positionFile(
+            Map<String, List<Integer>> positions, String partition, @Nullable String referenced) {
         String location = put(Smile.write(new ModelSources.Positions(positions)));
         positionsByFile.put(location, positions);
-        return new SourceFile(location, 0, 1, new Provenance(sequence, partition), Map.of(), new SourceFile.Deletes(List.of(), false, referenced, null));
+        return new SourceFile(
+                location,
+                0,
+                1,
+                new Provenance(sequence, partition),
+                Map.of(),
+                new SourceFile.Deletes(List.of(), false, referenced, null));
     }
 
     private static Map<String, List<Object[]>> byPartition(List<Object[]> rows) {
-        return rows.stream().collect(Collectors.groupingBy(SourceWriter::partitionOf, TreeMap::new, Collectors.toList()));
+        return rows.stream()
+                .collect(Collectors.groupingBy(SourceWriter::partitionOf, TreeMap::new, Collectors.toList()));
     }
 
     private static String partitionOf(Object[] row) {

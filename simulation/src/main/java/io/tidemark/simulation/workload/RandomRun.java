@@ -1,14 +1,13 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.engine.command.FollowCommand;
-import java.util.stream.IntStream;
-import io.tidemark.simulation.source.ModelSource;
-import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.state.Retention;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** One seed's story: random tables, a random cluster and crowd of users, some tens of seconds of faults, and a calm end. */
 public final class RandomRun {
@@ -25,7 +25,7 @@ public final class RandomRun {
     private final Cluster cluster;
     private final RowMaker rows;
     private final Retention retention;
-private final boolean followed;
+    private final boolean followed;
     private final List<Client> users = new ArrayList<>();
 
     public RandomRun(World world) {
@@ -35,7 +35,7 @@ private final boolean followed;
         retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
         followed = dice.chance(0.15);
-world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
+        world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
     }
@@ -65,18 +65,18 @@ world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + setti
 
     private void direct(Client director) {
         Nemesis nemesis = new Nemesis(cluster);
-if (followed) {
-followSource(director);
-}
+        if (followed) {
+            followSource(director);
+        }
         if (dice.chance(0.2)) {
             cluster.addWorker(
                     dice.among(Oddity.BLIND, Oddity.STALE_MOUNT, Oddity.SMALL_HEAP, Oddity.OTHER_VERSION),
                     dice.between(1, 3));
         }
         List<Neighbour> neighbours = startNeighbours(dice.chance(0.15) ? dice.between(1, 2) : 0);
-if (!followed) {
-startWriters();
-}
+        if (!followed) {
+            startWriters();
+        }
         for (int i = 0; i < 2; i++) {
             Client reader = user("reader-" + i);
             repeat(reader, Duration.ofMillis(1500), new Reader(cluster, reader)::step);
@@ -90,9 +90,9 @@ startWriters();
         director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
         // Users die in the middle of whatever they do. What they have sent may still arrive.
         users.forEach(user -> user.process().kill());
-if (followed) {
-new SourceReads(cluster, director).awaitLatest();
-}
+        if (followed) {
+            new SourceReads(cluster, director).awaitLatest();
+        }
         new Ending(
                         cluster,
                         director,
@@ -100,7 +100,6 @@ new SourceReads(cluster, director).awaitLatest();
                                 .flatMap(one -> one.oracle().stream())
                                 .toList())
                 .run();
-
     }
 
     private void startWriters() {
@@ -119,26 +118,26 @@ new SourceReads(cluster, director).awaitLatest();
         if (dice.chance(0.15)) {
             startStragglers();
         }
-}
+    }
 
-private void followSource(Client director) {
-ModelSource source = cluster.source();
-SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
-IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
-cluster.oracle().follow(source);
-director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
-repeat(user("source"), Duration.ofMillis(dice.among(200, 500, 1200)), writer::step);
-repeat(user("outages"), Duration.ofSeconds(15), () -> {
-source.setAway(true);
-world.after(dice.millis(100, 8000), () -> source.setAway(false));
-});
-for (int i = 0; i < 2; i++) {
-Client analyst = user("analyst-" + i);
-repeat(analyst, Duration.ofMillis(700), new SourceReads(cluster, analyst)::step);
-}
-}
+    private void followSource(Client director) {
+        ModelSource source = cluster.source();
+        SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
+        IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
+        cluster.oracle().follow(source);
+        director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+        repeat(user("source"), Duration.ofMillis(dice.among(200, 500, 1200)), writer::step);
+        repeat(user("outages"), Duration.ofSeconds(15), () -> {
+            source.setAway(true);
+            world.after(dice.millis(100, 8000), () -> source.setAway(false));
+        });
+        for (int i = 0; i < 2; i++) {
+            Client analyst = user("analyst-" + i);
+            repeat(analyst, Duration.ofMillis(700), new SourceReads(cluster, analyst)::step);
+        }
+    }
 
-private List<Neighbour> startNeighbours(int count) {
+    private List<Neighbour> startNeighbours(int count) {
         List<Cargo> sharedFiles = new ArrayList<>();
         List<Neighbour> neighbours = new ArrayList<>();
         while (neighbours.size() < count) {

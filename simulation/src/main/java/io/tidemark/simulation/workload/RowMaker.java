@@ -1,7 +1,7 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,9 +45,9 @@ final class RowMaker {
                 new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS)},
                 schema.columns().size());
         if (schema.columns().get(1).type() == Type.Primitive.LONG) {
-row[1] = ((Integer) row[1]).longValue();
-}
-for (int added = FIRST_COLUMNS; added < row.length; added++) {
+            row[1] = ((Integer) row[1]).longValue();
+        }
+        for (int added = FIRST_COLUMNS; added < row.length; added++) {
             if (dice.chance(0.7)) {
                 row[added] = dice.nextLong(-2, 3);
             }

@@ -12,9 +12,15 @@ enum Shape {
     COMPOSITE_KEY(List.of("id", "leg"));
 
     /** A followed table has no key and no required column, and its indexes hold no ints. */
-static final Schema FOLLOWED = Schemas.create(List.of(new ColumnDefinition("id", "string", false), new ColumnDefinition("leg", "long", false), new ColumnDefinition("serial", "long", false), new ColumnDefinition("tag", "string", false)), List.of());
+    static final Schema FOLLOWED = Schemas.create(
+            List.of(
+                    new ColumnDefinition("id", "string", false),
+                    new ColumnDefinition("leg", "long", false),
+                    new ColumnDefinition("serial", "long", false),
+                    new ColumnDefinition("tag", "string", false)),
+            List.of());
 
-private final Schema schema;
+    private final Schema schema;
 
     Shape(List<String> key) {
         this.schema = Schemas.create(

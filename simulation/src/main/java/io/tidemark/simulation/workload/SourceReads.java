@@ -1,18 +1,19 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
-import io.tidemark.simulation.world.Dice;
-import io.tidemark.core.ErrorCode;
-import java.util.List;
-import io.tidemark.simulation.source.ModelSource;
-import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Reply;
-import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.timeline.state.SourceSnapshot;
-import io.tidemark.core.TidemarkException;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.List;
+
 /** An analyst who knows the source: reads of its latest snapshot must be fresh, and those by id must be of that one. */
 final class SourceReads {
     private final Cluster cluster;
@@ -34,31 +35,40 @@ final class SourceReads {
             if (asked == SourceSnapshot.NO_ID || dice.chance(0.7)) {
                 readLatest();
             } else {
-                Reply reply = client.ask("snapshot", (server, _) -> scan(server, ReadOptions.LATEST.withAt(server.source(Cluster.TABLE).instantOf(asked))));
+                Reply reply = client.ask(
+                        "snapshot",
+                        (server, _) -> scan(
+                                server,
+                                ReadOptions.LATEST.withAt(
+                                        server.source(Cluster.TABLE).instantOf(asked))));
                 check(reply, List.of(asked));
             }
         } catch (TidemarkException e) {
             // An odd worker may be the only one left, and then its word is all there is.
-if (e.code() != ErrorCode.EXPIRED && !(e.code() == ErrorCode.NOT_READY && e.getMessage().contains(Violation.PLANNED))) {
+            if (e.code() != ErrorCode.EXPIRED
+                    && !(e.code() == ErrorCode.NOT_READY && e.getMessage().contains(Violation.PLANNED))) {
                 throw e;
             }
         }
     }
 
     /** Ends the faults, after which the table must catch up. */
-void awaitLatest() {
-cluster.faults().heal();
-client.awaitNone("Reads of the latest stay", () -> {
-cluster.machines().forEach(Machine::restart);
-return cluster.oracle().state().header().dropped() || Client.succeeds(this::step) && caughtUp() ? List.of() : List.of("behind");
-});
-}
+    void awaitLatest() {
+        cluster.faults().heal();
+        client.awaitNone("Reads of the latest stay", () -> {
+            cluster.machines().forEach(Machine::restart);
+            return cluster.oracle().state().header().dropped() || Client.succeeds(this::step) && caughtUp()
+                    ? List.of()
+                    : List.of("behind");
+        });
+    }
 
-private boolean caughtUp() {
-return cluster.oracle().model().snapshotAt(Long.MAX_VALUE) == source.history().getLast();
-}
+    private boolean caughtUp() {
+        return cluster.oracle().model().snapshotAt(Long.MAX_VALUE)
+                == source.history().getLast();
+    }
 
-private void readLatest() {
+    private void readLatest() {
         int current = source.history().size() - 1;
         Reply reply = client.ask("latest", (server, _) -> {
             server.source(Cluster.TABLE).catchUp();
@@ -73,7 +83,9 @@ private void readLatest() {
 
     private void check(Reply reply, List<Long> allowed) {
         long snapshot = cluster.oracle().model().snapshotAt(reply.instant());
-        Violation.unless(allowed.contains(snapshot), () -> "A read gave the source's snapshot " + snapshot + ", and not one of " + allowed);
+        Violation.unless(
+                allowed.contains(snapshot),
+                () -> "A read gave the source's snapshot " + snapshot + ", and not one of " + allowed);
         cluster.oracle().model().check("a scan", reply.instant(), _ -> true, reply.rows());
     }
 }

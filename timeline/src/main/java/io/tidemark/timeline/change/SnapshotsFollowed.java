@@ -21,8 +21,7 @@ import org.pcollections.TreePMap;
  *
  * @param vectors null if no row has died
  */
-public record SnapshotsFollowed(
-         List<Step> steps, @Nullable Vectors vectors) implements Change {
+public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) implements Change {
     /**
      * @param sinceMillis when the snapshot became the current one
      * @param added they get the table's next file ids, in this order
@@ -34,11 +33,9 @@ public record SnapshotsFollowed(
     /** @param byFile whole vectors, in which the deaths of step n have the instant {@code firstInstant + n} */
     public record Vectors(long pin, long firstInstant, Map<Long, VectorRef> byFile) {}
 
-    
-
     @Override
     public Verdict decide(TableState state) {
-        
+
         if (vectors != null) {
             Checks.pin(state, vectors.pin);
             Checks.require(state.instant() < vectors.firstInstant, "The instants of these snapshots have passed");

@@ -29,8 +29,12 @@ public final class SourceView {
 
     public boolean followed() {
         TableState known = table.known();
-// A table learns of its source before it has any file, and this server may have seen only its first records.
-return (known.following() == null && known.files().nextId() == 0 ? table.timeline().fresh().state() : known).following() != null;
+        // A table learns of its source before it has any file, and this server may have seen only its first records.
+        return (known.following() == null && known.files().nextId() == 0
+                                ? table.timeline().fresh().state()
+                                : known)
+                        .following()
+                != null;
     }
 
     /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
@@ -97,10 +101,12 @@ return (known.following() == null && known.files().nextId() == 0 ? table.timelin
     void explainLostFile(String location) {
         if (followed() && Locations.isUri(location)) {
             try {
-ask(new FollowCommand.ExplainLostFile(location));
-} catch (TidemarkException e) {
-throw e.code() == ErrorCode.NOT_READY ? ErrorCode.UNAVAILABLE.error("Cannot read " + location + ". " + e.getMessage(), e) : e;
-}
+                ask(new FollowCommand.ExplainLostFile(location));
+            } catch (TidemarkException e) {
+                throw e.code() == ErrorCode.NOT_READY
+                        ? ErrorCode.UNAVAILABLE.error("Cannot read " + location + ". " + e.getMessage(), e)
+                        : e;
+            }
         }
     }
 

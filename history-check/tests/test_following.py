@@ -1,0 +1,44 @@
+"""The judge of followed tables must pass a sound record, and name the right promise for each doctored read."""
+
+import unittest
+
+from historycheck.judge.following import judge_following
+from historycheck.judge.verdict import Promise, Verdict
+from historycheck.record import Call, Json
+
+OLD, NEW, OTHER = ("a", None, "E1"), ("a", None, "N1"), ("b", None, "E1")
+BY_POSTCODE = {"index": "p", "column": "postcode"}
+
+
+def broken_by(kind: str, request: Json, status: int, reply: Json, last_change: str = "upsert") -> set[Promise]:
+    """The read comes after both changes."""
+    calls = [
+        Call("source", "t", "", 1, 2, {"operation": "upsert", "rows": [OLD, OTHER]}, 200, {"snapshot_id": 11}),
+        Call("source", "t", "", 3, 4, {"operation": last_change, "rows": [NEW, OTHER]}, 200, {"snapshot_id": 12}),
+        Call(kind, "t", "s", 5, 6, request, status, reply, BY_POSTCODE),
+        Call("scan", "t", "s", 7, 8, {}, 200, {"snapshot_id": 12, "rows": [OTHER, NEW]}, {"final": True}),
+    ]
+    verdict = Verdict()
+    judge_following(calls, verdict)
+    return set(verdict.violations)
+
+
+class FollowingTest(unittest.TestCase):
+    def test_sound_reads_pass(self) -> None:
+        old = {"snapshot_id": 11, "rows": [OLD, OTHER]}
+        self.assertEqual(broken_by("lookup", {"in": ["E1"], "snapshot_id": 11}, 200, old), set())
+        self.assertEqual(broken_by("scan", {"snapshot_id": 11}, 410, {"error": "expired"}, "expire"), set())
+
+    def test_a_stale_read_is_not_fresh(self) -> None:
+        self.assertEqual(broken_by("scan", {}, 200, {"snapshot_id": 11, "rows": [OLD, OTHER]}), {Promise.FRESH})
+
+    def test_a_deleted_row_is_not_exact(self) -> None:
+        reply = {"snapshot_id": 12, "rows": [OLD, OTHER]}
+        self.assertEqual(broken_by("lookup", {"in": ["E1"]}, 200, reply), {Promise.EXACT})
+
+    def test_a_snapshot_does_not_expire_by_itself(self) -> None:
+        self.assertEqual(broken_by("scan", {"snapshot_id": 11}, 410, {"error": "expired"}), {Promise.RETENTION})
+
+    def test_a_missing_file_fails_no_build_and_is_no_damage(self) -> None:
+        self.assertEqual(broken_by("status", {}, 200, {"state": "failed"}), {Promise.STATES_ARE_FINAL})
+        self.assertEqual(broken_by("scan", {}, 500, {"error": "damaged"}), {Promise.HONEST_ERRORS})
