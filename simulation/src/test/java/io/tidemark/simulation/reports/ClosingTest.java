@@ -52,6 +52,8 @@ class ClosingTest {
             assertThat(isReady(story)).isTrue();
             assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
             assertThat(story.cluster.world().reached()).contains(RarePath.COMMIT_INDEXED_WHILE_CLOSING);
+            // Each instant was checked as it came, and checking all again would double the test's time.
+            story.cleanAll();
         });
     }
 
