@@ -219,7 +219,7 @@ final class Mutations {
                             new Edit(
                                     "Job",
                                     "T await(CompletableFuture<T> future) {",
-                                    "T await(CompletableFuture<T> future) { if (snapshot.pins().containsKey(pin)"
+                                    "T await(CompletableFuture<T> future) { if (snapshot.pins().containsKey(pin) && term.scheduler().random().nextBoolean()"
                                             + " && !term.scheduler().awaitDone(CompletableFuture.anyOf(future, failed), Duration.ofSeconds(2)))"
                                             + " throw ErrorCode.REFUSED.error(\"Too slow\");")),
             new Mutation(

@@ -1,25 +1,27 @@
 package io.tidemark.simulation.reports;
 
+import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.simulation.model.Cargo;
-import java.util.function.Consumer;
-import io.tidemark.timeline.state.Retention;
-import java.util.List;
-import io.tidemark.simulation.cluster.Oddity;
-import java.util.Set;
+
 import io.tidemark.engine.Settings;
 import io.tidemark.format.run.Layout;
-import java.util.stream.IntStream;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.cluster.Oddity;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
-import static io.tidemark.simulation.reports.Story.row;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class OddWorkersTest {
-    private static final Settings SMALL_TASKS = Settings.DEFAULT.with(Map.of("task_rows", "4", "upkeep_millis", "86400000"));
+    private static final Settings SMALL_TASKS =
+            Settings.DEFAULT.with(Map.of("task_rows", "4", "upkeep_millis", "86400000"));
 
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
@@ -35,7 +37,11 @@ class OddWorkersTest {
             story.build(Layout.HASH, "id");
 
             assertThat(story.equalTo("tag", "tag 7")).containsExactly(7);
-            assertThat(story.client.through(story.cluster.sequencer()).<Set<String>>ask("workers", (server, _) -> server.board().setAside().keySet()))
+            assertThat(story.client
+                            .through(story.cluster.sequencer())
+                            .<Set<String>>ask(
+                                    "workers",
+                                    (server, _) -> server.board().setAside().keySet()))
                     .singleElement()
                     .asString()
                     .startsWith("worker-2");
@@ -78,13 +84,16 @@ class OddWorkersTest {
         Story.tell(1, Story.TAGGED, Retention.DEFAULT, SMALL_TASKS, story -> {
             story.cluster.addWorker(oddity, 2);
             story.commit(IntStream.range(0, 20)
-                    .mapToObj(id -> story.client.writeFile(Story.TAGGED, List.of(row(id, "tag " + id), row(100 + id, "other"))))
+                    .mapToObj(id ->
+                            story.client.writeFile(Story.TAGGED, List.of(row(id, "tag " + id), row(100 + id, "other"))))
                     .toArray(Cargo[]::new));
             script.accept(story);
         });
     }
 
     private static List<Machine> goodWorkers(Story story) {
-        return story.cluster.machines().stream().filter(machine -> machine.name().matches("worker-[01]")).toList();
+        return story.cluster.machines().stream()
+                .filter(machine -> machine.name().matches("worker-[01]"))
+                .toList();
     }
 }
