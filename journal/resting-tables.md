@@ -30,6 +30,11 @@ generation 4 after the name had been deleted and made again as generation 0, and
 and nothing lists it as a whole any more. A second folder has only the live names. It can lag after a crash, until the table's next
 visit or a repeat of the request, and nothing but listings reads it.
 
+## One table's backlog
+
+With one worker of two slots and S3's delay, four builds of 80,000 rows each took 0.7 to 1.1 s alone, and 1.0 to 1.1 s while a build of
+6 million rows on another table kept both slots full. They get a turn, and do not wait for its queue.
+
 ## Placement
 
 Rendezvous hashing over the servers that answer needs no agreement, because the fence still decides. A server that is asked for a

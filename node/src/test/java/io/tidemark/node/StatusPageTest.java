@@ -210,7 +210,7 @@ class StatusPageTest {
             browser.get(cluster.start("server").url());
             expect("empty", "no tables");
             String sorting = "{rows_done: 600, rows_merged: 0, max_rows_per_second: 10}";
-            assertThat(draw(sorting)).contains("600 of 6,600 rows sorted", "about 10 min left, at 10 rows a second");
+            assertThat(draw(sorting)).contains("600 of 6,600 rows sorted", "about 11 min left, at 10 rows a second");
             assertThat(draw("{rows_done: 6600, rows_merged: 0}")).contains("0 of 6,600 rows merged", "about 20 s left");
             assertThat(Double.parseDouble(
                             browser.findElement(By.tagName("progress")).getDomAttribute("value")))

@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.node.roster.Card;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
@@ -54,11 +55,16 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
 
     private List<ObjectNode> gone() {
         return roster.gone().stream()
-                .map(member -> described(member.card().name(), member.card().serves() ? "server" : "worker", member)
+                .map(member -> described(nameOf(member.card()), member.card().serves() ? "server" : "worker", member)
                         .put(
                                 "last_heard",
                                 Instant.ofEpochMilli(member.lastHeardMillis()).toString()))
                 .toList();
+    }
+
+    /** As in the list of those that are present. */
+    private static String nameOf(Card card) {
+        return card.serves() ? URI.create(card.serverUrl()).getAuthority() : card.name();
     }
 
     private static ObjectNode described(String name, String role, Roster.@Nullable Member member) {

@@ -10,8 +10,10 @@ import { bytes, count, element, grid, millis, plural, show, span } from "./view.
 
 /** A guess at what merging a row costs, next to sorting it. It only shapes the bar and the estimate. */
 const MERGE_COST = 1 / 3;
-/** A build this near its limit is held back by it, and merging is not limited. */
+/** A build this near its limit is held back by it. */
 const NEAR_LIMIT = 0.7;
+/** What a limit charges for merging. */
+const LIMITED_MERGE_COST = 0.05;
 const RATE_WINDOW_MS = 120_000;
 const STEPS_FOR_A_RATE = 3;
 
@@ -49,7 +51,7 @@ function ratesOf(table, index, now) {
 function estimate(index, rates) {
   const unsorted = index.rows_total - index.rows_done;
   const limited = unsorted > 0 && rates.sorted >= NEAR_LIMIT * (index.max_rows_per_second ?? Infinity);
-  const cost = limited ? 0 : MERGE_COST;
+  const cost = limited ? LIMITED_MERGE_COST : MERGE_COST;
   const seconds = (unsorted + cost * (index.rows_total - index.rows_merged)) / (rates.sorted + cost * rates.merged);
   const rate = Math.round(unsorted > 0 || rates.merged === 0 ? rates.sorted : rates.merged);
   return seconds > 0 && seconds < Infinity ? `about ${span(seconds)} left, at ${count(rate)} rows a second` : "";
