@@ -1,6 +1,5 @@
 package io.tidemark.node.api;
 
-import io.tidemark.node.roster.Card;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
@@ -8,6 +7,7 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.node.roster.Card;
 import io.tidemark.node.roster.Roster;
 import java.net.URI;
 import java.time.Duration;

@@ -44,18 +44,21 @@ final class Naming {
         return won;
     }
 
-    /** Returns false for a table that has not claimed its name. */
-    boolean list(TableState table) {
+    /** Returns false for a table that has not claimed its name, or is found to be dropped. */
+    boolean list(Timeline timeline) {
+        TableState table = timeline.known().state();
         if (names.has(table.name(), table.id())) {
             return true;
         }
-        boolean named = catalog.latest(table.name())
-                .filter(entry -> entry.tableId().equals(table.id()))
-                .isPresent();
-        if (named) {
+        // The usual reason for a missing entry is a drop that this server has not heard of yet.
+        boolean live = !timeline.fresh().state().header().dropped()
+                && catalog.latest(table.name())
+                        .filter(entry -> entry.tableId().equals(table.id()))
+                        .isPresent();
+        if (live) {
             names.add(table.name(), table.id());
         }
-        return named;
+        return live;
     }
 
     void unlist(TableState dropped) {

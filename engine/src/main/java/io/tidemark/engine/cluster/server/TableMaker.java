@@ -64,7 +64,7 @@ record TableMaker(Host host, HostedTables tables) {
         TableState old = timeline.fresh().state();
         if (!old.header().dropped()) {
             // This may be the repeat of a request whose server died just after it claimed the name.
-            host.naming().list(old);
+            host.naming().list(timeline);
             throw exists(name);
         }
         new Remains(host.node().store(), timeline).delete();

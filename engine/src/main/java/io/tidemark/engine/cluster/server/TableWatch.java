@@ -64,7 +64,7 @@ final class TableWatch {
             loadTime = scheduler.since(startNanos);
         }
         if (visited && !nameChecked && !state.header().dropped()) {
-            if (host.naming().list(state)) {
+            if (host.naming().list(timeline)) {
                 tables.named(state.name(), state.id());
             }
             nameChecked = true;

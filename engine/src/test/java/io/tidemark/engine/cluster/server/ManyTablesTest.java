@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,6 +25,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.log.Agenda;
+import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
@@ -114,6 +116,25 @@ class ManyTablesTest {
         assertThat(startServer("b").tableNames()).containsExactly("kept");
         assertThat(listed.stream().flatMap(folder -> store.list(folder, Integer.MAX_VALUE).stream()))
                 .noneMatch(object -> object.location().contains("gone"));
+    }
+
+    @Test
+    void aServerThatHasNotHeardOfADropDoesNotListTheTableAgain() {
+        Server server = startServer("a");
+        TableState table = create(server, "t");
+        Timeline stale = new Timeline(new TableLog(store, table.id()), scheduler);
+        stale.fresh();
+        server.dropTable(table, false, Caller.PRESENT);
+        assertThat(new Naming(context()).list(stale)).isFalse();
+        assertThat(server.tableNames()).isEmpty();
+    }
+
+    @Test
+    void aNameThatACrashLeftUnlistedIsListedWhenItsRequestIsRepeated() {
+        Server server = startServer("a");
+        new LiveNames(store).remove("t", create(server, "t").id());
+        assertThatThrownBy(() -> create(server, "t")).hasMessageContaining("already exists");
+        assertThat(server.tableNames()).containsExactly("t");
     }
 
     @Test
