@@ -3,9 +3,11 @@ package io.tidemark.interop;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.bench.measure.Latency;
 import io.tidemark.bench.measure.Rise;
+import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Match;
+import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
@@ -28,8 +30,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
@@ -61,15 +65,22 @@ final class FollowBench implements Callable<Integer> {
     private int builds = 3;
 
     @Option(names = "--cycles", description = "Of commits with the cluster frozen, and then with it following.")
-    private int cycles = 20;
+    private int cycles = 40;
 
     @Option(names = "--deletes", description = "Each commit also has equality deletes for old rows.")
     private boolean deletes;
+
+    @Option(
+            names = "--readers",
+            description = "Threads that look up the latest snapshot with no pause, and so keep the catalog busy.")
+    private int readers;
 
     @Option(names = "--store-delay", description = "Adds S3's latency to each request of the nodes.")
     private boolean storeDelay;
 
     private final ObjectNode report = Json.object();
+    private final Samples lookups = new Samples();
+    private volatile boolean done;
 
     @Override
     public Integer call() throws IOException {
@@ -94,9 +105,14 @@ final class FollowBench implements Callable<Integer> {
                 report.put("start_seconds", Window.since(startNanos).seconds());
                 compareBuilds(client, table, source);
                 CommitStream stream = new CommitStream(source, scheduler, rate, deletes);
+                List<CompletableFuture<?>> reading = IntStream.range(0, readers)
+                        .<CompletableFuture<?>>mapToObj(_ -> scheduler.start(() -> lookUpUntilDone(table)))
+                        .toList();
                 stream.runUntilCovered(WARM_UP, table::info);
                 measureFollowing(stream, table, cluster, catalog);
                 measureRise(stream, cluster);
+                done = true;
+                reading.forEach(scheduler::await);
                 report.put("ok", isExact(table, source));
             } finally {
                 cluster.down();
@@ -155,12 +171,13 @@ final class FollowBench implements Callable<Integer> {
                 each.put(name, (Objects.requireNonNull(counters.get(name)).getAsDouble() - was) / commits.count()));
         report.put("snapshots_per_second", commits.count() / window.seconds())
                 .putPOJO("covered_ms", stream.coverage().within(Window.since(startNanos)))
+                .putPOJO("lookup_ms", lookups.within(window))
                 .putPOJO("source_commit_ms", commits);
     }
 
     /** What piles up while the cluster is frozen is followed in the next window, which counts against it. */
     private void measureRise(CommitStream stream, LocalCluster cluster) throws IOException {
-        List<Rise.Cycle> done = new ArrayList<>();
+        List<Rise.Cycle> measured = new ArrayList<>();
         for (int i = 0; i < cycles; i++) {
             Window frozen;
             signal("STOP", cluster);
@@ -169,25 +186,35 @@ final class FollowBench implements Callable<Integer> {
             } finally {
                 signal("CONT", cluster);
             }
-            done.add(new Rise.Cycle(frozen, List.of(stream.run(HALF_CYCLE))));
+            measured.add(new Rise.Cycle(frozen, List.of(stream.run(HALF_CYCLE))));
         }
         if (cycles > 0) {
             report.putPOJO(
                             "source_commit_ms_alone",
                             stream.commits()
-                                    .within(done.stream().map(Rise.Cycle::idle).toList()))
+                                    .within(measured.stream()
+                                            .map(Rise.Cycle::idle)
+                                            .toList()))
                     .putPOJO(
                             "source_commit_ms_followed",
                             stream.commits()
-                                    .within(done.stream()
+                                    .within(measured.stream()
                                             .flatMap(cycle -> cycle.treated().stream())
                                             .toList()))
-                    .putPOJO("source_p99_rise", Rise.of(stream.commits(), done))
+                    .putPOJO("source_p99_rise", Rise.of(stream.commits(), measured))
                     .putPOJO(
                             "source_p99_rise_by_chance",
                             Rise.of(
                                     stream.commits(),
-                                    done.stream().map(Rise.Cycle::control).toList()));
+                                    measured.stream().map(Rise.Cycle::control).toList()));
+        }
+    }
+
+    private void lookUpUntilDone(Table table) {
+        for (long row = 0; !done; row++) {
+            long startNanos = System.nanoTime();
+            table.index("id").count(Match.equalTo(ParcelSource.idOf(row * rowsPerFile)), Read.latest());
+            lookups.add(startNanos);
         }
     }
 

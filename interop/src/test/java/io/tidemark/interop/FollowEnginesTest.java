@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,7 +79,9 @@ class FollowEnginesTest {
                     runBeside(flink);
                 }
                 nameCatalog("followed", cluster.url(1) + "/iceberg", s3);
-                checkAtRest();
+                try (RESTCatalog lake = StockClients.connect("lake", catalog.uri(), Map.of())) {
+                    checkAtRest(lake.loadTable(TableIdentifier.of("db", "events")));
+                }
             }
         }
     }
@@ -187,19 +191,17 @@ class FollowEnginesTest {
                 "CALL source.system.expire_snapshots(table => 'db.events', older_than => TIMESTAMP '2999-01-01 00:00:00', retain_last => 3)");
     }
 
-    private void checkAtRest() throws Exception {
-        assertThat(spark.sql("SELECT 1 FROM source.db.events.all_delete_files WHERE content = 2")
-                        .rows())
-                .isNotEmpty();
+    private void checkAtRest(org.apache.iceberg.Table source) throws Exception {
+        assertThat(source.snapshots())
+                .anyMatch(snapshot -> snapshot.summary().containsKey("added-equality-deletes"))
+                .anyMatch(snapshot -> snapshot.summary().containsKey("added-position-deletes"));
         spark.sql("ALTER TABLE source.db.events SET TBLPROPERTIES ('format-version' = '3')");
         spark.sql("DELETE FROM source.db.events WHERE id IN (2, 1003)");
-        assertThat(spark.sql("SELECT 1 FROM source.db.events.delete_files WHERE file_format = 'PUFFIN'")
-                        .rows())
-                .isNotEmpty();
+        source.refresh();
+        assertThat(source.currentSnapshot().summary()).containsKey("added-dvs");
         Answer last = latest();
         assertThat(last).isEqualTo(bySpark(last.snapshot));
-        assertThat(spark.sql("SELECT snapshot_id FROM source.db.events.refs").rows())
-                .containsExactly(List.of(String.valueOf(last.snapshot)));
+        assertThat(last.snapshot).isEqualTo(source.currentSnapshot().snapshotId());
         assertThat(cluster.scan("events"))
                 .containsExactlyInAnyOrderElementsOf(spark.sql("SELECT " + COLUMNS + " FROM source.db.events")
                         .rows());

@@ -28,6 +28,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,11 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -90,8 +93,15 @@ class FollowTest {
         lake = StockClients.connect("lake", catalog.uri(), Map.of());
         Path rest = catalog.restProperties(folder.resolve("rest.properties"));
         Path jdbc = catalog.jdbcProperties(folder.resolve("jdbc.properties"));
+        // As a Windows editor saves lines that were copied from Spark's configuration.
+        Path folders = Files.writeString(
+                folder.resolve("folders.properties"),
+                "\uFEFFspark.sql.catalog.folders.type hadoop \r\nspark.sql.catalog.folders.warehouse="
+                        + folder.resolve("lake/hadoop") + "\r\n");
         cluster = new TestCluster(
-                folder, "cluster", options -> options.catalog("rest", rest).catalog("jdbc", jdbc));
+                folder,
+                "cluster",
+                options -> options.catalog("rest", rest).catalog("jdbc", jdbc).catalog("folders", folders));
     }
 
     @AfterAll
@@ -128,11 +138,35 @@ class FollowTest {
         source.newDelete()
                 .deleteFromRowFilter(Expressions.equal("region", "south"))
                 .commit();
+        source.updateProperties()
+                .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
+                .commit();
+        append(30, 40, "north");
+        append(40, 50, "north");
         source.rewriteManifests().clusterBy(_ -> 1).commit();
         append(20, 30, null);
         checkEverySnapshot();
         assertThat(cluster.client.table(name).info().follows().snapshotId()).isEqualTo(current());
         assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
+    @Test
+    void aHadoopCatalogIsFollowedPastItsVersionHint() throws IOException {
+        create(2);
+        Path metadata = Files.createDirectories(folder.resolve("lake/hadoop/db/t/metadata"));
+        Files.writeString(metadata.resolve("version-hint.text"), "1");
+        for (int version = 1; version <= 2; version++) {
+            append(version * 10, version * 10 + 10, "north");
+            Files.writeString(
+                    metadata.resolve("next"),
+                    TableMetadataParser.toJson(
+                            ((HasTableOperations) source).operations().current()));
+            Files.move(metadata.resolve("next"), metadata.resolve("v" + version + ".metadata.json"));
+            if (version == 1) {
+                cluster.client.follow(name, "folders", "db.t", null);
+            }
+            assertThat(cluster.scan(name)).hasSize(version * 10);
+        }
     }
 
     @Test
@@ -492,10 +526,11 @@ class FollowTest {
         append(0, 10, "north");
         follow();
         long first = current();
+        Instant between = Instant.ofEpochMilli(source.currentSnapshot().timestampMillis());
         append(10, 20, "north");
         try (HttpClient http = HttpClient.newHttpClient()) {
-            for (var asked :
-                    Map.of("", current(), "?snapshot_id=" + first, first).entrySet()) {
+            for (var asked : Map.of("", current(), "?snapshot_id=" + first, first, "?at_time=" + between, first)
+                    .entrySet()) {
                 HttpRequest request = HttpRequest.newBuilder(
                                 URI.create(cluster.url(0) + "/v1/tables/" + name + "/rows" + asked.getKey()))
                         .build();

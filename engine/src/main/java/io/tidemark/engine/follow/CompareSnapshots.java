@@ -6,22 +6,25 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceManifest;
 import io.tidemark.engine.source.SourceReader;
+import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Finds what each snapshot changed from the one before, by reading the manifests that only one of the two has. That
- * holds for any two snapshots, and does not rely on how a writer marks its entries.
+ * holds for any two snapshots, also if a writer does not mark what it removed.
  */
-public record CompareSnapshots(String layout, List<String> listings)
+public record CompareSnapshots(String layout, List<SourceSnapshot> snapshots)
         implements SourceTask<CompareSnapshots.Differences> {
     private static final int MOST_ENTRIES_TO_READ = 400_000;
     private static final int MOST_ENTRIES_TO_RETURN = 20_000;
     private static final int PARALLEL_READS = 8;
     private static final int BYTES_PER_ENTRY = 600;
 
-    /** One for each listing after the first, up to the one that would make this task too large. */
+    /** One for each snapshot after the first, up to the one that would make this task too large. */
     public record Differences(List<Difference> list) {}
 
     private record Listing(String text) implements Origin {}
@@ -30,18 +33,34 @@ public record CompareSnapshots(String layout, List<String> listings)
 
     private record EntriesKey(SourceManifest.Key origin) implements CacheKey {}
 
-    private record Changed(List<SourceManifest> come, List<SourceManifest> gone, List<SourceManifest> all) {
-        static Changed between(List<SourceManifest> before, List<SourceManifest> after) {
-            return new Changed(
-                    Difference.minus(after, before, SourceManifest::key),
-                    Difference.minus(before, after, SourceManifest::key),
-                    after);
+    /** @param onlyAdds the manifests that are gone were only merged into new ones, so they need not be read */
+    private record Changed(
+            List<SourceManifest> come, List<SourceManifest> gone, List<SourceManifest> all, boolean onlyAdds) {
+        static Changed between(
+                List<SourceManifest> before, List<SourceManifest> after, Predicate<SourceManifest> byChild) {
+            List<SourceManifest> come = Difference.minus(after, before, SourceManifest::key);
+            List<SourceManifest> gone = Difference.minus(before, after, SourceManifest::key);
+            return new Changed(come, gone, after, come.stream().allMatch(byChild) && carriesOver(come, gone));
+        }
+
+        /** What a child's manifests do not add was in its parent. So if the counts agree, it has removed nothing. */
+        private static boolean carriesOver(List<SourceManifest> come, List<SourceManifest> gone) {
+            return Stream.concat(come.stream(), gone.stream()).allMatch(manifest -> manifest.added() != null)
+                    && files(come) - added(come) == files(gone);
+        }
+
+        private static long files(List<SourceManifest> manifests) {
+            return manifests.stream().mapToLong(SourceManifest::files).sum();
+        }
+
+        private static long added(List<SourceManifest> manifests) {
+            return manifests.stream()
+                    .mapToLong(manifest -> Objects.requireNonNull(manifest.added()))
+                    .sum();
         }
 
         long entries() {
-            return Stream.concat(come.stream(), gone.stream())
-                    .mapToLong(SourceManifest::files)
-                    .sum();
+            return onlyAdds ? added(come) : files(come) + files(gone);
         }
     }
 
@@ -49,7 +68,7 @@ public record CompareSnapshots(String layout, List<String> listings)
     public Differences run(NodeContext node, SourceReader source) {
         List<List<SourceManifest>> lists = node.scheduler()
                 .map(
-                        listings,
+                        snapshots.stream().map(SourceSnapshot::listing).toList(),
                         PARALLEL_READS,
                         listing -> node.cache()
                                 .get(
@@ -59,7 +78,10 @@ public record CompareSnapshots(String layout, List<String> listings)
         List<Changed> steps = new ArrayList<>();
         long toRead = 0;
         for (int i = 1; i < lists.size(); i++) {
-            Changed changed = Changed.between(lists.get(i - 1), lists.get(i));
+            SourceSnapshot next = snapshots.get(i);
+            boolean child = next.parentId() == snapshots.get(i - 1).id();
+            Changed changed = Changed.between(
+                    lists.get(i - 1), lists.get(i), manifest -> child && manifest.snapshotId() == next.id());
             toRead += changed.entries();
             if (toRead > MOST_ENTRIES_TO_READ) {
                 break;
@@ -85,8 +107,12 @@ public record CompareSnapshots(String layout, List<String> listings)
     }
 
     private static Difference differenceOf(Changed step, NodeContext node, SourceReader source) {
-        List<SourceFile> come = read(step.come, node, source);
-        List<SourceFile> gone = read(step.gone, node, source);
+        List<SourceFile> come = step.onlyAdds
+                ? node.scheduler().map(step.come, PARALLEL_READS, source::addedFiles).stream()
+                        .flatMap(List::stream)
+                        .toList()
+                : read(step.come, node, source);
+        List<SourceFile> gone = step.onlyAdds ? List.of() : read(step.gone, node, source);
         List<SourceFile> added = Difference.minus(come, gone, SourceFile::key);
         long oldest = added.stream()
                 .filter(SourceFile::holdsRows)
@@ -105,7 +131,7 @@ public record CompareSnapshots(String layout, List<String> listings)
                 Difference.minus(standing, added, SourceFile::key));
     }
 
-    /** A merge of manifests replaces ones that were read a moment ago, so they are kept. */
+    /** A commit often replaces manifests that were read a moment ago, so they are kept. */
     private static List<SourceFile> read(List<SourceManifest> manifests, NodeContext node, SourceReader source) {
         return node
                 .scheduler()

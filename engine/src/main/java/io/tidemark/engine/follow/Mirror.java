@@ -103,11 +103,10 @@ final class Mirror {
 
     /** By what changed. Returns false if that is too much for one task, or may bring a row back. */
     private boolean advance(SourceHead head, SourceSnapshot position, List<SourceSnapshot> steps) {
-        List<String> listings = Stream.concat(Stream.of(position), steps.stream())
-                .map(SourceSnapshot::listing)
-                .toList();
-        List<Difference> differences =
-                workers.run(new CompareSnapshots(head.layout(), listings), true).list();
+        List<SourceSnapshot> snapshots =
+                Stream.concat(Stream.of(position), steps.stream()).toList();
+        List<Difference> differences = workers.run(new CompareSnapshots(head.layout(), snapshots), true)
+                .list();
         return !differences.isEmpty() && follow(head, steps, differences, false);
     }
 

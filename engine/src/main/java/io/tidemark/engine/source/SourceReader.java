@@ -14,6 +14,9 @@ public interface SourceReader {
     /** The live entries that have rows. */
     List<SourceFile> files(SourceManifest manifest);
 
+    /** Those that the manifest's own snapshot added. Writers list them first, so it seldom decodes the rest. */
+    List<SourceFile> addedFiles(SourceManifest manifest);
+
     /** Reads the footer of a file of rows or of equality deletes, and binds its fields. */
     ParquetSource inspect(SourceFile file, Schema schema);
 

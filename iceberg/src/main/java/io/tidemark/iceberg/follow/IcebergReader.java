@@ -21,10 +21,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
@@ -66,19 +68,15 @@ record IcebergReader(SourceLayout layout, StoreFileIO io, ObjectStore store, Par
 
     @Override
     public List<SourceFile> files(SourceManifest manifest) {
-        return Json.read("manifest " + manifest.path(), () -> {
-            try (ManifestReader<? extends ContentFile<?>> entries = open(manifest)) {
-                List<SourceFile> files = new ArrayList<>();
-                for (ContentFile<?> file : entries) {
-                    if (file.recordCount() != 0) {
-                        files.add(describe(file));
-                    }
-                }
-                return files;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        return read(manifest, _ -> true, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public List<SourceFile> addedFiles(SourceManifest manifest) {
+        return read(
+                manifest,
+                file -> Objects.equals(file.fileSequenceNumber(), manifest.sequence()),
+                Objects.requireNonNull(manifest.added()));
     }
 
     @Override
@@ -126,17 +124,44 @@ record IcebergReader(SourceLayout layout, StoreFileIO io, ObjectStore store, Par
     }
 
     private static SourceManifest describe(ManifestFile manifest) {
-        long files = manifest.addedFilesCount() == null || manifest.existingFilesCount() == null
-                ? manifest.length() / BYTES_PER_ENTRY
-                : manifest.addedFilesCount() + manifest.existingFilesCount();
+        boolean counted = manifest.addedFilesCount() != null && manifest.existingFilesCount() != null;
         return new SourceManifest(
                 manifest.path(),
                 manifest.sequenceNumber(),
                 manifest.content() == ManifestContent.DELETES,
-                (int) files,
+                counted
+                        ? manifest.addedFilesCount() + manifest.existingFilesCount()
+                        : (int) (manifest.length() / BYTES_PER_ENTRY),
+                // The first format has no sequence numbers.
+                counted && manifest.sequenceNumber() > 0 ? manifest.addedFilesCount() : null,
                 manifest.partitionSpecId(),
                 Objects.requireNonNullElse(manifest.snapshotId(), 0L),
                 manifest.length());
+    }
+
+    private List<SourceFile> read(SourceManifest manifest, Predicate<ContentFile<?>> wanted, int most) {
+        return Json.read("manifest " + manifest.path(), () -> {
+            try (ManifestReader<? extends ContentFile<?>> reader = open(manifest)) {
+                List<SourceFile> files = new ArrayList<>();
+                int found = 0;
+                for (Iterator<? extends ContentFile<?>> entries = reader.iterator();
+                        found < most && entries.hasNext(); ) {
+                    ContentFile<?> file = entries.next();
+                    if (wanted.test(file)) {
+                        found++;
+                        if (file.recordCount() != 0) {
+                            files.add(describe(file));
+                        }
+                    }
+                }
+                if (most != Integer.MAX_VALUE && found < most) {
+                    throw new IllegalArgumentException("it has fewer new files than its list says");
+                }
+                return files;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private ManifestReader<? extends ContentFile<?>> open(SourceManifest manifest) {

@@ -34,6 +34,11 @@ final class FollowMutations {
                     "Apply only the deletes of the same snapshot",
                     new Edit("Deletion", "case STANDING -> target.firstStep() == step;", "case STANDING -> false;")),
             new Mutation(
+                    "follow-merged-manifests",
+                    "Manifests that are gone are left unread only if the new ones carry all their files over",
+                    "Don't compare the counts",
+                    new Edit("CompareSnapshots", "files(come) - added(come) == files(gone)", "true")),
+            new Mutation(
                     "follow-own-rows",
                     "Equality deletes spare the rows of their own commit",
                     "Apply them at an equal sequence number too",

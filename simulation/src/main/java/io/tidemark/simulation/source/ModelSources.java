@@ -17,6 +17,7 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.SourceName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -43,6 +44,11 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
             @Override
             public List<SourceFile> files(SourceManifest manifest) {
                 return List.of(Smile.read(store.get(manifest.path()), SourceFile[].class));
+            }
+
+            @Override
+            public List<SourceFile> addedFiles(SourceManifest manifest) {
+                return files(manifest).subList(0, Objects.requireNonNull(manifest.added()));
             }
 
             @Override

@@ -159,6 +159,7 @@ public final class SourceWriter {
     private void commit(
             List<SourceFile> added, List<SourceFile> removed, List<Object[]> rowsGone, List<Object[]> rowsCome) {
         Version parent = source.current();
+        long id = 1_000_000 + sequence;
         boolean merges = dice.chance(0.2);
         List<Manifest> manifests = new ArrayList<>();
         List<SourceFile> toList = new ArrayList<>(added);
@@ -177,7 +178,16 @@ public final class SourceWriter {
                     if (!files.isEmpty()) {
                         manifests.add(new Manifest(
                                 new SourceManifest(
-                                        put(Smile.write(files)), sequence, !holdsRows, files.size(), 0, 0, 0),
+                                        put(Smile.write(files)),
+                                        sequence,
+                                        !holdsRows,
+                                        files.size(),
+                                        (int) files.stream()
+                                                .filter(added::contains)
+                                                .count(),
+                                        0,
+                                        id,
+                                        0),
                                 files));
                     }
                 });
@@ -187,7 +197,7 @@ public final class SourceWriter {
                         parent.rows().stream().filter(row -> !rowsGone.contains(row)), rowsCome.stream())
                 .toList();
         source.makeCurrent(new Version(
-                new SourceSnapshot(1_000_000 + sequence, parent.snapshot().id(), sequence, "commit", listing),
+                new SourceSnapshot(id, parent.snapshot().id(), sequence, "commit", listing),
                 sequence,
                 manifests,
                 rows));
