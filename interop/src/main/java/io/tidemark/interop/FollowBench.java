@@ -35,6 +35,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,6 +76,12 @@ final class FollowBench implements Callable<Integer> {
             description = "Threads that look up the latest snapshot with no pause, and so keep the catalog busy.")
     private int readers;
 
+    @Option(
+            names = "--merge-count",
+            description =
+                    "The writer merges manifests when it has this many. At Iceberg's 100, a p99 is by chance either a merge or not.")
+    private int mergeCount = 100;
+
     @Option(names = "--store-delay", description = "Adds S3's latency to each request of the nodes.")
     private boolean storeDelay;
 
@@ -89,6 +96,10 @@ final class FollowBench implements Callable<Integer> {
                 RestCatalogServer catalog = new RestCatalogServer(dir.resolve("catalog"), lake.toString());
                 RESTCatalog writers = StockClients.connect("lake", catalog.uri(), Map.of())) {
             ParcelSource source = new ParcelSource(writers, files, rowsPerFile);
+            source.table()
+                    .updateProperties()
+                    .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, String.valueOf(mergeCount))
+                    .commit();
             LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                     .workers(2)
                     .slots(2)

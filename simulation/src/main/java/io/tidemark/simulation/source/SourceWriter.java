@@ -68,6 +68,14 @@ public final class SourceWriter {
         world.note(() -> "the source is at " + source.current().snapshot());
     }
 
+    /** Appends, and returns the step that rolls that back. */
+    public Runnable appendForNow() {
+        Version before = source.current();
+        sequence++;
+        write(false);
+        return () -> source.makeCurrent(before);
+    }
+
     private void write(boolean upsert) {
         List<Object[]> rows = newRows.get();
         List<SourceFile> added = new ArrayList<>();

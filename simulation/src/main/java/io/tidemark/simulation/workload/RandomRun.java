@@ -126,7 +126,14 @@ public final class RandomRun {
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
         cluster.oracle().follow(source);
         director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
-        repeat(user("source"), Duration.ofMillis(dice.among(200, 500, 1200)), writer::step);
+        Client owner = user("source");
+        repeat(owner, Duration.ofMillis(dice.among(200, 500, 1200)), () -> {
+            if (dice.chance(0.02) && source.history().size() > 1) {
+                new SourceReads(cluster, owner).readFromADeposedSequencer(writer);
+            } else {
+                writer.step();
+            }
+        });
         repeat(user("outages"), Duration.ofSeconds(15), () -> {
             source.setAway(true);
             world.after(dice.millis(100, 8000), () -> source.setAway(false));

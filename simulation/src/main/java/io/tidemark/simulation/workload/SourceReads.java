@@ -9,13 +9,18 @@ import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.SourceSnapshot;
+import java.time.Duration;
 import java.util.List;
 
 /** An analyst who knows the source: reads of its latest snapshot must be fresh, and those by id must be of that one. */
 final class SourceReads {
+    private static final Duration SLEEP = Duration.ofSeconds(5);
+
     private final Cluster cluster;
     private final Client client;
     private final ModelSource source;
@@ -50,6 +55,21 @@ final class SourceReads {
                 throw e;
             }
         }
+    }
+
+    /** The sequencer sleeps through a commit and its rollback, so it agrees with the source and its successor does not. */
+    void readFromADeposedSequencer(SourceWriter writer) {
+        SimulatedProcess process = client.process();
+        step();
+        Machine old = cluster.sequencer();
+        SimulatedProcess sleeper = old.process();
+        sleeper.pause();
+        cluster.world().after(SLEEP, sleeper::resume);
+        Runnable rollBack = writer.appendForNow();
+        process.sleep(SLEEP.minusMillis(50));
+        rollBack.run();
+        client.through(old);
+        step();
     }
 
     /** Ends the faults, after which the table must catch up. */
