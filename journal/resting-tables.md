@@ -30,6 +30,14 @@ generation 4 after the name had been deleted and made again as generation 0, and
 and nothing lists it as a whole any more. A second folder has only the live names. It can lag after a crash, until the table's next
 visit or a repeat of the request, and nothing but listings reads it.
 
+The first version had a bug of its own. A server that had not yet heard of a drop found the name missing, took that for a crash's
+doing, and listed it again for 200 ms. Iceberg's catalog tests caught it. The repair now confirms the log first.
+
+## Under churn
+
+Forty tables on three servers were set to close after 0.1 s, and got two commits and a checked lookup every 1 to 9 s. They were resting
+at 38% of the lookups. No request failed or got 503, and no answer was wrong, in 1,634 commits. The longest took 0.16 s until a server was killed, and then 1.7 s.
+
 ## One table's backlog
 
 With one worker of two slots and S3's delay, four builds of 80,000 rows each took 0.7 to 1.1 s alone, and 1.0 to 1.1 s while a build of
