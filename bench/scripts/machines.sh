@@ -47,9 +47,10 @@ done
 # A virtual machine can be slow to touch fresh memory, so the heaps that commits wait for are touched at the start.
 steady='-XX:+UseZGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=30 -XX:+AlwaysPreTouch'
 
+# No index is built unasked, so idle windows have none and a timed build has no rival.
 run_node() {
   TIDEMARK_JAVA_OPTS="-XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $1 ${TIDEMARK_JAVA_OPTS:-}" \
-    exec "$tidemark" node --role "$part" --listen "$2" "${node[@]}" "${@:3}"
+    exec "$tidemark" node --role "$part" --listen "$2" "${node[@]}" --set=key_index_rows=999999999999 "${@:3}"
 }
 
 case $part in

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             AnalystCommand.class,
             LookupCommand.class,
             SoakCommand.class,
+            UpkeepCommand.class,
             HotKeyCommand.class,
             TailCommand.class,
             JobCommand.class,

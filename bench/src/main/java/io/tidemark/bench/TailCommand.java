@@ -2,7 +2,6 @@ package io.tidemark.bench;
 
 import io.tidemark.bench.scenario.TailScenario;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.Settings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,9 +18,6 @@ final class TailCommand implements Runnable {
     @Option(names = "--commits", description = "Of 9,000 keys each. Default: ${DEFAULT-VALUE}, which is five minutes.")
     int commits = 2_000;
 
-    @Option(names = "--heap-keys", description = "Further keys spill to the disk. Default: ${DEFAULT-VALUE}.")
-    long heapKeys = Settings.DEFAULT.tailHeapKeys();
-
     @Option(names = "--alternatives", description = "Also time one index a commit, and a hash map of the real keys.")
     boolean alternatives;
 
@@ -30,6 +26,6 @@ final class TailCommand implements Runnable {
         if (commits < 1) {
             throw ErrorCode.INVALID.error("Invalid --commits " + commits + ": it must be at least 1");
         }
-        command.commandLine().getOut().println(JsonLine.of(TailScenario.run(commits, heapKeys, alternatives)));
+        command.commandLine().getOut().println(JsonLine.of(TailScenario.run(commits, alternatives)));
     }
 }

@@ -6,7 +6,9 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.run.IndexCopies;
 import io.tidemark.format.run.RunWriter;
+import io.tidemark.format.run.Scratch;
 import io.tidemark.store.ObjectStore;
 
 /** Everything through which a node touches the world, so that a simulation can replace it. */
@@ -19,7 +21,8 @@ public record NodeContext(
         Settings settings,
         RunWriter runWriter,
         PieceExchange pieces,
-        Sources sources) {
+        Sources sources,
+        IndexCopies indexCopies) {
     private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
@@ -43,7 +46,8 @@ public record NodeContext(
                         new ParquetFiles(store, scheduler, cache),
                         Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes())),
                 new PieceExchange(null),
-                Sources.NONE);
+                Sources.NONE,
+                new IndexCopies(Scratch.IN_HEAP, cache.budgetBytes(), scheduler));
     }
 
     /** For background work. Has sort buffers of its own. */
@@ -57,17 +61,34 @@ public record NodeContext(
                 settings,
                 runWriter.on(other, yielding, new ParquetFiles(other, yielding, cache)),
                 pieces,
-                sources);
+                sources,
+                indexCopies);
     }
 
     /** For a worker that serves its pieces to others at this URL. */
     public NodeContext reachableAt(String url) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, new PieceExchange(url), sources);
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                new PieceExchange(url),
+                sources,
+                indexCopies);
     }
 
     public NodeContext following(Sources catalogs) {
-        return new NodeContext(scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs);
+        return new NodeContext(
+                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs, indexCopies);
+    }
+
+    /** For a worker that has a disk for its share of record-key indexes. */
+    public NodeContext copyingTo(IndexCopies copies) {
+        return new NodeContext(
+                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, sources, copies);
     }
 
     public ParquetFiles parquet() {

@@ -10,16 +10,18 @@ import java.util.Map;
 /**
  * The pace and size of background work. None of it affects an answer.
  *
- * @param upkeepMillis between rounds of settling and compaction; it grows in step with a table of over 256 x taskRows
+ * @param upkeepMillis between rounds of folding and compaction
  * @param cleanMillis between rounds of cleanup; a short retention shortens it
  * @param checkpointSlots the log slots between checkpoints; it grows in step with a checkpoint of over 4 MiB
  * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times
  * @param segmentRows the most rows that a backfill puts into one run
  * @param smallRunRows runs below this size form the lowest merge tier
- * @param packParts how many parts' keys are copied into one object
- * @param settleKeys with this many unsettled keys a round begins at once. It settles up to half as many again.
- * @param settleRowsPerKey settling goes through the record-key index if the table has this many rows for each key of the round
- * @param tailHeapKeys the most unsettled keys of a table that a server holds in its heap; the rest go to its disk
+ * @param packParts the most parts whose keys one task of settling reads
+ * @param settleMillis between rounds of settling through a record-key index
+ * @param settleKeys with this many unsettled keys a round begins even if it must read every key. It settles up to half as many again.
+ * @param settleRowsPerKey such a round counts as quick if it reads at most this many rows for each unsettled key
+ * @param keyIndexRows a keyed table of this size that takes writes gets a record-key index unasked
+ * @param tailHeapKeys the most unsettled keys of a table that a server holds. Reads that need more are turned away.
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
  * @param openTables a server that has this many tables open closes the idle ones
@@ -33,8 +35,10 @@ public record Settings(
         long segmentRows,
         long smallRunRows,
         long packParts,
+        long settleMillis,
         long settleKeys,
         long settleRowsPerKey,
+        long keyIndexRows,
         long tailHeapKeys,
         long fileRows,
         long fileBytes,
@@ -48,9 +52,11 @@ public record Settings(
             Run.MAX_ROWS,
             1 << 18,
             256,
+            2000,
             20_000_000,
-            400,
-            32_000_000,
+            4,
+            250_000_000,
+            64_000_000,
             1 << 19,
             512 << 20,
             8,

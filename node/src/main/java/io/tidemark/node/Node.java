@@ -159,7 +159,7 @@ public final class Node implements AutoCloseable {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
             Roster roster = options.levels.roster(scheduler, card);
-            Server server = new Server(context, url, imports, spool, roster);
+            Server server = new Server(context, url, imports, roster);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
@@ -180,7 +180,8 @@ public final class Node implements AutoCloseable {
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
-            Worker worker = new Worker(context.reachableAt(url), name, options.slots(remote));
+            Worker worker = new Worker(
+                    context.reachableAt(url).copyingTo(options.indexCopies(scheduler)), name, options.slots(remote));
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();

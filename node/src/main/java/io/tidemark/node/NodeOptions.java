@@ -1,7 +1,10 @@
 package io.tidemark.node;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Settings;
+import io.tidemark.format.run.IndexCopies;
+import io.tidemark.node.cache.DiskScratch;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.roster.LevelOptions;
 import io.tidemark.store.StoreConfig;
@@ -92,6 +95,12 @@ public final class NodeOptions {
             description = "Space in --dir for a server's share of the cache of an S3 store. Default: ${DEFAULT-VALUE}.")
     private long diskCacheMib = 4096;
 
+    @Option(
+            names = "--index-copy-mib",
+            paramLabel = "MIB",
+            description = "Space in --dir for a worker's share of record-key indexes. Default: half of what is free.")
+    private @Nullable Long indexCopyMib;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting of the background work.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
@@ -157,6 +166,14 @@ public final class NodeOptions {
             throw ErrorCode.INVALID.error("Invalid cache size " + cacheMib + ": it cannot be negative");
         }
         return cacheMib != null ? cacheMib << 20 : Runtime.getRuntime().maxMemory() / (role.works() ? 8 : 3);
+    }
+
+    IndexCopies indexCopies(Scheduler scheduler) {
+        if (indexCopyMib != null && indexCopyMib < 0) {
+            throw ErrorCode.INVALID.error("Invalid --index-copy-mib " + indexCopyMib + ": it cannot be negative");
+        }
+        DiskScratch disk = new DiskScratch(dir != null ? dir : Path.of(System.getProperty("java.io.tmpdir")));
+        return new IndexCopies(disk, indexCopyMib != null ? indexCopyMib << 20 : disk.freeBytes() / 2, scheduler);
     }
 
     long diskCacheBytes() {

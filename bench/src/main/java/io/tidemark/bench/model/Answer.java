@@ -11,9 +11,14 @@ import java.util.stream.LongStream;
  * @param limited the lookup's limit was reached, so other rows may match too
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Answer(Question question, long instant, long[] serials, boolean limited) {
-    /** Why this answer is wrong, given the model as of its instant. */
-    Optional<String> fault(TableModel model) {
+public record Answer(Question question, long instant, long[] serials, boolean limited) implements Claim {
+    @Override
+    public long rows() {
+        return serials.length;
+    }
+
+    @Override
+    public Optional<String> fault(TableModel model) {
         long[] sorted = serials.clone();
         Arrays.sort(sorted);
         for (int i = 0; i < sorted.length; i++) {

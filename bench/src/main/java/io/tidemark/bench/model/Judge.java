@@ -26,7 +26,7 @@ public final class Judge {
     public record Verdict(
             long answers, long rows, long liveRows, long faults, long failedLookups, List<String> firstFaults) {}
 
-    private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+    private final Queue<Claim> answers = new ConcurrentLinkedQueue<>();
     private final List<String> firstFaults = new ArrayList<>();
     private final Consumer<String> log;
     private long faults;
@@ -37,7 +37,7 @@ public final class Judge {
         this.log = log;
     }
 
-    public void submit(Answer answer) {
+    public void submit(Claim answer) {
         answers.add(answer);
     }
 
@@ -69,7 +69,7 @@ public final class Judge {
         }
         TableModel model = new TableModel(workload);
         answers.stream()
-                .collect(Collectors.groupingBy(Answer::instant, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(Claim::instant, TreeMap::new, Collectors.toList()))
                 .forEach((instant, atInstant) -> {
                     while (!commits.isEmpty() && commits.getFirst().instant() <= instant) {
                         model.apply(commits.removeFirst().batch());
@@ -81,8 +81,7 @@ public final class Judge {
         finalRowCounts.stream()
                 .filter(count -> count != model.liveRows())
                 .forEach(count -> fault("A scan found " + count + " rows, but " + model.liveRows() + " are live"));
-        long rows =
-                answers.stream().mapToLong(answer -> answer.serials().length).sum();
+        long rows = answers.stream().mapToLong(Claim::rows).sum();
         synchronized (this) {
             return new Verdict(answers.size(), rows, model.liveRows(), faults, failedLookups, List.copyOf(firstFaults));
         }

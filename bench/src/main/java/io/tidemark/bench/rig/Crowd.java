@@ -11,7 +11,9 @@ import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.run.IndexCopies;
 import io.tidemark.format.run.RunWriter;
+import io.tidemark.format.run.Scratch;
 import io.tidemark.node.access.Tokens;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Security;
@@ -66,7 +68,8 @@ public final class Crowd implements AutoCloseable {
                             Settings.DEFAULT,
                             runs,
                             new PieceExchange(null),
-                            Sources.NONE),
+                            Sources.NONE,
+                            new IndexCopies(Scratch.IN_HEAP, 0, scheduler)),
                     "crowd-" + i,
                     1);
             members.add(new Member(worker, http, dead));

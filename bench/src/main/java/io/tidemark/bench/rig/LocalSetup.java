@@ -57,6 +57,8 @@ final class LocalSetup implements AutoCloseable {
         ClusterOptions.Builder builder = ClusterOptions.builder(dir)
                 .servers(options.servers)
                 .workers(options.workers)
+                // Idle windows have no index, and a timed build no rival.
+                .nodeArguments(List.of("--set=key_index_rows=999999999999"))
                 .nodeArguments(options.nodeArguments)
                 .nodeArguments(options.storeDelay ? List.of("--store-delay") : List.of())
                 .serverJvmOptions(options.serverJvmOptions)

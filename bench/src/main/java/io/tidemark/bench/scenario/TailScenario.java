@@ -10,18 +10,15 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.sort.Strides;
-import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
-import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
-import io.tidemark.node.api.Spool;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -32,7 +29,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -68,12 +64,11 @@ public final class TailScenario {
                 commit -> write(store, commit));
     }
 
-    public static Map<String, Object> run(int commits, long heapKeys, boolean alternatives) {
-        try (SystemScheduler scheduler = new SystemScheduler();
-                Spool spool = new Spool(Optional.empty())) {
+    public static Map<String, Object> run(int commits, boolean alternatives) {
+        try (SystemScheduler scheduler = new SystemScheduler()) {
             TailScenario scenario = new TailScenario(scheduler, commits);
             Map<String, Object> figures = new LinkedHashMap<>(Map.of("keys", scenario.keys()));
-            scenario.merged(new TailBudget(heapKeys, spool, scheduler), figures);
+            scenario.merged(figures);
             if (alternatives) {
                 figures.put("one_index_a_commit", scenario.perCommit());
                 figures.put("map_of_real_keys", scenario.realKeys());
@@ -82,12 +77,11 @@ public final class TailScenario {
         }
     }
 
-    private void merged(TailBudget budget, Map<String, Object> figures) {
-        RollingTail rolling = new RollingTail(loader, budget, scheduler);
+    private void merged(Map<String, Object> figures) {
+        RollingTail rolling = new RollingTail(loader, scheduler);
         long start = System.nanoTime();
         for (int commit = 1; commit <= commits; commit++) {
-            rolling.covering(
-                    0, commit, (after, through) -> KeyGroup.unpacked(parts.subList((int) after, (int) through)));
+            rolling.covering(0, commit, (after, through) -> parts.subList((int) after, (int) through));
         }
         while (rolling.merging()) {
             scheduler.sleep(Duration.ofMillis(10));
@@ -105,9 +99,8 @@ public final class TailScenario {
 
     private Cost perCommit() {
         long start = System.nanoTime();
-        List<TailIndex> tails = parts.stream()
-                .map(part -> loader.load(KeyGroup.unpacked(List.of(part))))
-                .toList();
+        List<TailIndex> tails =
+                parts.stream().map(part -> loader.load(List.of(part))).toList();
         long bytes = tails.stream().mapToLong(TailIndex::memoryBytes).sum();
         return cost(bytes, nanosPerKey(start), PROBES / 512, key -> {
             long hash = KeyHash.of(key);

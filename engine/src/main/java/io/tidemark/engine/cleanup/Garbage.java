@@ -3,12 +3,12 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Shard;
+import io.tidemark.format.vector.DeathShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailPack;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collection;
 import java.util.Objects;
@@ -36,13 +36,12 @@ public final class Garbage {
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
+        Stream<Slice> deaths = state.tail().log().shards().stream().map(DeathShard::slice);
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(Garbage::shards).map(Shard::slice);
-        return Stream.of(
-                        files.stream().map(file -> file.source().location()),
-                        state.tail().packs().values().stream().map(TailPack::location),
-                        Stream.of(vectors, keys, entries).flatMap(slices -> slices.map(Slice::location)))
-                .flatMap(locations -> locations);
+        return Stream.concat(
+                files.stream().map(file -> file.source().location()),
+                Stream.of(vectors, keys, deaths, entries).flatMap(slices -> slices.map(Slice::location)));
     }
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */

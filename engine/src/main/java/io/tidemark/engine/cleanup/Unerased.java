@@ -5,6 +5,7 @@ import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.DeathRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
@@ -92,7 +93,10 @@ public record Unerased(NodeContext node, TableState state) {
     }
 
     private Stream<Holder> unsettled() {
-        long keys = state.tail().keyCount();
+        long keys = state.tail().keyCount()
+                + state.tail().log().runs().values().stream()
+                        .mapToLong(DeathRun::deaths)
+                        .sum();
         return keys == 0
                 ? Stream.empty()
                 : Stream.of(
@@ -101,7 +105,7 @@ public record Unerased(NodeContext node, TableState state) {
                                 Reason.UNSETTLED,
                                 0,
                                 keys
-                                        + " keys await settling, and any file may hold rows that they kill: run `tidemark compact`"));
+                                        + " writes await settling or folding, and any file may hold rows that they kill: run `tidemark compact`"));
     }
 
     private Stream<Holder> indexes() {

@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
     @JsonSubTypes.Type(Compact.class),
     @JsonSubTypes.Type(Clean.class),
     @JsonSubTypes.Type(Repair.class),
+    @JsonSubTypes.Type(Settle.class),
     @JsonSubTypes.Type(CreateIndex.class),
     @JsonSubTypes.Type(LimitIndex.class),
     @JsonSubTypes.Type(AbortIndex.class),

@@ -24,8 +24,8 @@ public record Leadership(
     public static Leadership begin(
             Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
         IndexJobs indexes = new IndexJobs(term, entries);
-        TableJobs jobs = new TableJobs(term, timeline, indexes);
         Builds builds = new Builds(term);
+        TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
         Follower follower = new Follower(term, builds.closing());
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();

@@ -19,7 +19,7 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
             if (!giveUp.isEmpty()) {
                 repair.giveUp(giveUp);
             }
-            repair.accept(trust, digest, leader.jobs()::settle);
+            repair.accept(trust, digest, leader.jobs()::whileFolded);
         } finally {
             leader.jobs().afterRepair();
         }

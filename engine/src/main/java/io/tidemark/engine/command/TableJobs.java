@@ -1,24 +1,26 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.Settings;
+import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
 import io.tidemark.engine.cleanup.Cleanup;
 import io.tidemark.engine.compaction.Compaction;
+import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.repair.Digests;
-import io.tidemark.engine.settling.Packing;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -26,17 +28,15 @@ import java.util.List;
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
     private static final Duration TICK = Duration.ofSeconds(1);
-    /** Tiny commits make a round long too, and the pause after a long round would make the next one longer still. */
-    private static final int LONG_TAIL_COMMITS = 2500;
 
-    private static final int TASKS_OF_A_HUGE_TABLE = 256;
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     /** No record says when cleanup last ran, so a term's first round comes after this share of the interval. */
     private static final int FIRST_CLEAN_DIVISOR = 16;
 
     private final Term term;
-    private final Packing packing;
+    private final KeyIndexing keyIndexing;
+    private final Folding folding;
     private final UnreadableFiles unreadable;
     private final Digests digests;
     private final Settling settling;
@@ -47,15 +47,15 @@ public final class TableJobs {
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
     private final Rounds versionRounds;
-    private boolean compactionMayBeOwed = true;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
-    public TableJobs(Term term, Timeline timeline, IndexJobs indexes) {
+    public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
         this.term = term;
-        this.packing = new Packing(term);
+        this.keyIndexing = new KeyIndexing(term, builds);
         this.unreadable = new UnreadableFiles(term);
         this.digests = new Digests(term);
-        this.settling = new Settling(term, packing, unreadable);
+        this.settling = new Settling(term, unreadable, keyIndexing);
+        this.folding = new Folding(term, unreadable);
         this.compaction = new Compaction(term, unreadable);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
@@ -71,8 +71,12 @@ public final class TableJobs {
         term.scheduler().start(() -> sweepInherited(first));
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
-        lifetime.repeat("Packing the keys of" + table, TICK, packing::keepUp);
-        lifetime.repeat("Settling and compacting" + table, TICK, this::settleAndCompactIfDue);
+        settling.start();
+        term.whenever("Merging the deaths of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
+        lifetime.repeat(
+                "Compacting" + table,
+                () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
+                this::compactIfDue);
         // Apart from the rest of cleanup, which may wait for a long job's pin.
         lifetime.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
             if (expireRounds.due(cleanInterval())) {
@@ -83,26 +87,31 @@ public final class TableJobs {
         checkpoints.start();
     }
 
-    /** How many full rounds of settling the tail holds, by its keys or by its commits. */
-    public static double roundsIn(Tail tail, Settings settings) {
-        return Math.max(
-                (double) tail.keyCount() / settings.settleKeys(),
-                (double) tail.commits().size() / LONG_TAIL_COMMITS);
+    Settling settling() {
+        return settling;
     }
 
-    /** Settles first, because compaction takes only settled files. */
+    /** Settles and folds first, because compaction goes by vectors. */
     public void compact(Effort effort) {
         Following.refuseWrite(term.state());
         compactRounds.run(() -> {
             unreadable.forget();
-            settling.catchUp(effort);
+            settling.catchUp(term.state().instant());
+            folding.review(effort);
             compaction.round(effort);
             unreadable.requireNone();
         });
     }
 
-    void settle() {
-        compactRounds.run(() -> settling.catchUp(Effort.REQUESTED));
+    /** Runs a step while these files' vectors have all their deaths, and the tail keeps every later commit. */
+    void whileFolded(List<Long> fileIds, Runnable step) {
+        unreadable.forget();
+        settling.catchUp(term.state().instant());
+        try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, Duration.ZERO)) {
+            folding.foldNow(fileIds);
+            holding.check();
+            step.run();
+        }
     }
 
     /** Withdrawn files leave the state at once, or indexes would go on trying to cover them. */
@@ -118,32 +127,19 @@ public final class TableJobs {
         }
     }
 
-    /** Settling and compaction take turns, also across takeovers, so that neither starves the other. */
-    private void settleAndCompactIfDue() {
-        if (term.state().following() != null) {
-            return;
-        }
-        Tail tail = term.state().tail();
-        boolean tailIsLong = roundsIn(tail, term.settings()) >= 1 && tail.unsettledBy(Long.MAX_VALUE);
-        boolean urgent = (tail.inRound() || tailIsLong) && !settling.metDamage();
-        if (!urgent && !compactRounds.due(upkeepInterval())) {
+    private void compactIfDue() {
+        if (!compactRounds.due(upkeepInterval())) {
             return;
         }
         compactRounds.run(() -> {
-            Tail now = term.state().tail();
-            boolean owed = compactionMayBeOwed && !now.inRound();
-            compactionMayBeOwed = false;
-            if (!urgent) {
-                term.lifetime().attempt("Taking digests", digests::round);
+            if (term.state().following() != null) {
+                return;
             }
-            if (now.inRound()
-                    || now.unsettledBy(Long.MAX_VALUE)
-                    || !now.behind().isEmpty()) {
-                if (owed) {
-                    term.lifetime().attempt("Compacting", () -> compaction.round(Effort.BACKGROUND));
-                }
-                term.lifetime().attempt("Settling", () -> settling.round(Effort.BACKGROUND));
-            }
+            Lifetime lifetime = term.lifetime();
+            keyIndexing.dropIfReplaced();
+            lifetime.attempt("Taking digests", digests::round);
+            lifetime.attempt("Settling", settling::tidy);
+            lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND));
             compaction.round(Effort.BACKGROUND);
         });
     }
@@ -194,18 +190,14 @@ public final class TableJobs {
             if (age.compareTo(interval) >= 0) {
                 return interval;
             }
-            if (event.kind() == Event.Kind.COMPACT
-                    || event.instant() <= state.tail().settledThrough()) {
+            if (event.kind() == Event.Kind.COMPACT) {
                 break;
             }
         }
         return age;
     }
 
-    /** However few its keys, a round passes over the whole key column or index, so a huge table has fewer. */
     private Duration upkeepInterval() {
-        double size = (double) term.state().files().live().rows()
-                / (TASKS_OF_A_HUGE_TABLE * term.settings().taskRows());
-        return Duration.ofMillis((long) (term.settings().upkeepMillis() * Math.max(1, size)));
+        return Duration.ofMillis(term.settings().upkeepMillis());
     }
 }

@@ -4,9 +4,9 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Leadership;
-import io.tidemark.engine.command.TableJobs;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.pace.Write;
+import io.tidemark.engine.settling.Settling;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Schema;
@@ -123,7 +123,7 @@ public record Commit(
                 .mapToLong(ParquetSource::size)
                 .sum();
         TableState state = term.state();
-        return new Write(state.id(), writing, call, bytes, TableJobs.roundsIn(state.tail(), term.settings()));
+        return new Write(state.id(), writing, call, bytes, Settling.roundsIn(state.tail(), term.settings()));
     }
 
     @Override

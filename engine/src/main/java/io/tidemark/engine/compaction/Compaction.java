@@ -1,11 +1,13 @@
 package io.tidemark.engine.compaction;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
@@ -13,11 +15,15 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +52,7 @@ public final class Compaction {
         if (choose(term.state(), effort).isEmpty()) {
             return;
         }
-        try (Job job = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
+        try (Job job = Job.pinned(term, Pin.Kind.REWRITE, effort.patience())) {
             TableSpec table = job.snapshot().spec();
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
             TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
@@ -54,15 +60,41 @@ public final class Compaction {
                     .map(inputs -> job.run(
                                     new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
                             .thenCompose(written -> withLaterIndexes(job, written, additions))
-                            .thenCompose(written -> job.record(new Compacted(
-                                    job.pin(),
-                                    inputs.stream().map(DataFile::id).toList(),
-                                    inputs.getFirst().settledThrough(),
-                                    written.data(),
-                                    written.entries()))))
+                            .thenCompose(written -> term.scheduler().fork(() -> swap(job, inputs, written, effort))))
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));
+        }
+    }
+
+    /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deaths are carried over. */
+    private Outcome swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
+        List<Long> ids = inputs.stream().map(DataFile::id).toList();
+        if (!job.snapshot().schema().keyed()) {
+            return job.await(job.record(new Compacted(
+                    job.pin(), ids, inputs.getFirst().foldedThrough(), written.data(), written.entries(), null)));
+        }
+        try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
+            TableState state = holding.snapshot();
+            DeathLog log = state.tail().log();
+            List<DataFile> now =
+                    ids.stream().map(state::file).filter(Objects::nonNull).toList();
+            if (now.size() < ids.size() || now.stream().anyMatch(file -> log.settledThrough(file) < log.through())) {
+                throw ErrorCode.REFUSED.error("An input of the compaction is gone, or no longer settled");
+            }
+            VectorRef carried = written.data() == null
+                    ? null
+                    : job.await(job.run(
+                                    new CarryDeaths(
+                                            state.schema().keyColumns(),
+                                            inputs,
+                                            now,
+                                            LoggedDeaths.of(log, now),
+                                            job.output()),
+                                    new TaskGroup(Lane.QUICK)))
+                            .vector();
+            return job.await(job.record(
+                    new Compacted(job.pin(), ids, log.through(), written.data(), written.entries(), carried)));
         }
     }
 

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +24,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     private static final int SMALL_FRACTION = 8;
     private static final int MOST_INPUTS = 1024;
 
-    /** The budget, in full output files. Settling waits for the round, so a backlog is worked off over several. */
+    /** The budget, in full output files. A backlog is worked off over several. */
     private static final int OUTPUTS_PER_SLOT = 8;
 
     /** Erasure has a deadline, so a steady stream of small files must not use up the whole budget. */
@@ -42,11 +41,8 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
         Predicate<DataFile> worthItAlone = erased.or(this::misread).or(file -> movable(file) && wasteful(file));
         Map<Boolean, List<List<DataFile>>> byErasure = files.stream()
                 .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
-                .collect(Collectors.groupingBy(
-                        file -> state.schema().keyed() ? file.settledThrough() : 0, TreeMap::new, Collectors.toList()))
-                .values()
+                .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
                 .stream()
-                .flatMap(alike -> Groups.packed(alike, this::cost).stream())
                 .filter(group -> group.size() > 1 || worthItAlone.test(group.getFirst()))
                 .sorted(Comparator.comparingDouble(this::gainPerCost).reversed())
                 .collect(Collectors.groupingBy(group -> group.stream().anyMatch(erased)));
@@ -104,7 +100,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     }
 
     private boolean settled(DataFile file) {
-        return file.settledThrough() >= state.tail().settledThrough()
+        return state.tail().log().settledThrough(file) >= state.tail().log().through()
                 && state.tail().isPastOwnCommit(file);
     }
 

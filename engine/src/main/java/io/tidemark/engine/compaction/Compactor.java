@@ -35,7 +35,7 @@ public final class Compactor {
         this.readers = Readers.of(context);
     }
 
-    /** The files must be settled through one instant, and so is the result. Writes nothing if no row is left. */
+    /** Writes nothing if no row is left. */
     public Optional<ParquetSource> rewrite(Schema schema, List<DataFile> files, String location) {
         List<DataFile> inputs = files.stream().filter(Compactor::hasLiveRows).toList();
         if (inputs.isEmpty()) {

@@ -5,6 +5,7 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ final class DeleteMatcher {
         });
     }
 
-    private void forEachKey(Target target, List<Column> columns, Readers.KeyVisitor visitor) {
+    private void forEachKey(Target target, List<Column> columns, KeyVisitor visitor) {
         int[] suspects = target.suspects();
         if (suspects == null) {
             Readers.of(node).forEachKey(target.file(), columns, visitor);

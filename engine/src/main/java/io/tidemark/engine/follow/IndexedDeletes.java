@@ -12,7 +12,6 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -40,7 +39,7 @@ final class IndexedDeletes implements TableSource {
 
     IndexedDeletes(Term term) {
         this.term = term;
-        this.reader = new TableReader(term.node(), this, Scratch.IN_HEAP);
+        this.reader = new TableReader(term.node(), this);
     }
 
     /** By file id, the live positions that the deletes may match. Empty if no index narrows them down. */

@@ -51,6 +51,15 @@ public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifet
         return Math.clamp(totalRows / (4L * Math.max(1, board.slots())), Math.max(1, most / 16), most);
     }
 
+    /**
+     * The rows for each task of a step that holds them all in memory. Each task of the next step reads from all of these, so a low
+     * setting makes only a few.
+     */
+    public int shuffleRows(long totalRows) {
+        long few = Math.min(Settings.DEFAULT.taskRows() / 8, totalRows / 4);
+        return Math.toIntExact(Math.max(Math.ceilDiv(settings().taskRows(), 8), few));
+    }
+
     /** Raised by each batch of records and by the term's end. A job raises it when it changes what another waits for. */
     public Signal changes() {
         return sequencer.changes();

@@ -1,73 +1,95 @@
 package io.tidemark.engine.liveness;
 
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
-import io.tidemark.format.tail.TailEntry;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Rows of one file, checked against the tail. See {@link Liveness}. */
+/** What is known of some rows of one file, and what their keys have added to that. See {@link Liveness}. */
 public final class FileCheck {
+    private record Doubt(long instant, KeyDigest killer) {}
+
     private final DataFile file;
-    private final TailSearch search;
-    private final WriteOrder settled;
+    private final DeletionVector folded;
+    private final long instant;
+    private final @Nullable TailSearch tail;
+    private final long settledThrough;
+
+    private final DeletionVector.Builder found = new DeletionVector.Builder();
+    private final NavigableMap<Integer, List<Doubt>> doubts = new TreeMap<>();
     private final List<TailHit> hits = new ArrayList<>();
-    private int[] hitPositions = new int[0];
-    private int nextPosition;
-    private DeletionVector superseded = DeletionVector.EMPTY;
+    private final List<Integer> hitPositions = new ArrayList<>();
+    private @Nullable DeletionVector built;
 
-    FileCheck(DataFile file, TailSearch search) {
+    /** @param tail null if it has no write that the file is not settled past */
+    FileCheck(DataFile file, DeletionVector folded, long instant, @Nullable TailSearch tail, long settledThrough) {
         this.file = file;
-        this.search = search;
-        this.settled = WriteOrder.endOf(file.settledThrough());
+        this.folded = folded;
+        this.instant = instant;
+        this.tail = tail;
+        this.settledThrough = settledThrough;
     }
 
-    /** Gives the record key of a row. Positions must ascend. */
+    public DataFile file() {
+        return file;
+    }
+
+    /** False for a live row, and for one whose key has yet to show that it is dead. */
+    public boolean kills(int position) {
+        return folded.kills(position, instant) || found().kills(position, instant);
+    }
+
+    /** Whether a row that is not yet known to be dead must be {@linkplain #offer offered}. */
+    public boolean needsKey(int position) {
+        return tail != null || doubts.containsKey(position);
+    }
+
+    /** Gives the record key of a row. What the tail says of it counts after {@link Liveness#confirm}. */
     public void offer(int position, byte[] bytes, int start, int end) {
-        // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
-        boolean fresh = file.settledThrough() == file.addedAt() - 1;
-        TailHit hit = search.first(
-                bytes, start, end, fresh ? new WriteOrder(file.addedAt(), file.part(), position) : settled);
-        if (hit != null) {
-            if (hits.size() == hitPositions.length) {
-                hitPositions = Arrays.copyOf(hitPositions, 2 * hits.size() + 2);
-            }
-            hitPositions[hits.size()] = position;
-            hits.add(hit);
+        offerToDoubts(position, bytes, start, end);
+        offerToTail(position, bytes, start, end);
+    }
+
+    void addLogged(int position, long death, KeyDigest killer) {
+        if (death <= file.foldedThrough() || death > instant) {
+            return;
+        }
+        if (killer.equals(KeyDigest.NONE)) {
+            add(position, death);
+        } else if (!folded.kills(position, death)) {
+            doubts.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(new Doubt(death, killer));
         }
     }
 
-    /**
-     * Gives the keys of the file's next rows, of which only those count whose hash passes the filter. Each probe of that
-     * misses the processor's caches, and in a short loop with no branch the misses overlap.
-     */
-    void offerNext(KeyBatch keys, LongPredicate filter) {
+    boolean unsettled() {
+        return tail != null;
+    }
+
+    int[] inDoubt() {
+        return doubts.keySet().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    /** Gives the keys of consecutive rows, of which the tail gets only those whose hash passes its filter. */
+    void offer(int firstPosition, KeyBatch keys, LongPredicate filter) {
         int[] offsets = keys.offsets();
-        long[] hashes = new long[keys.count()];
-        Arrays.setAll(hashes, i -> KeyHash.of(keys.bytes(), offsets[i], offsets[i + 1]));
-        int[] passed = new int[hashes.length];
-        int count = 0;
-        for (int i = 0; i < hashes.length; i++) {
-            passed[count] = i;
-            count += filter.test(hashes[i]) ? 1 : 0;
+        for (int position :
+                doubts.subMap(firstPosition, firstPosition + keys.count()).keySet()) {
+            offerToDoubts(
+                    position, keys.bytes(), offsets[position - firstPosition], offsets[position - firstPosition + 1]);
         }
-        for (int i : Arrays.copyOf(passed, count)) {
-            offer(nextPosition + i, keys.bytes(), offsets[i], offsets[i + 1]);
+        for (int row : tail == null ? new int[0] : KeyHash.passing(keys, filter)) {
+            offerToTail(firstPosition + row, keys.bytes(), offsets[row], offsets[row + 1]);
         }
-        nextPosition += keys.count();
-    }
-
-    /** The offered rows that a write supersedes, as of the last {@link Liveness#confirm}. */
-    public DeletionVector superseded() {
-        return superseded;
     }
 
     List<TailHit> pendingHits() {
@@ -75,18 +97,45 @@ public final class FileCheck {
     }
 
     void keepConfirmed() {
-        int[] positions = new int[hits.size()];
-        long[] instants = new long[hits.size()];
-        int count = 0;
         for (int i = 0; i < hits.size(); i++) {
-            Optional<TailEntry> write = hits.get(i).write();
-            if (write.isPresent()) {
-                positions[count] = hitPositions[i];
-                instants[count++] = write.get().part().instant();
-            }
+            int position = hitPositions.get(i);
+            hits.get(i).write().ifPresent(write -> add(position, write.part().instant()));
         }
-        superseded =
-                superseded.union(DeletionVector.of(Arrays.copyOf(positions, count), Arrays.copyOf(instants, count)));
         hits.clear();
+        hitPositions.clear();
+    }
+
+    DeletionVector vector() {
+        return folded.union(found());
+    }
+
+    private void offerToDoubts(int position, byte[] bytes, int start, int end) {
+        if (doubts.get(position) instanceof List<Doubt> ofRow) {
+            KeyDigest key = KeyDigest.of(bytes, start, end);
+            ofRow.stream().filter(doubt -> doubt.killer().equals(key)).forEach(doubt -> add(position, doubt.instant()));
+        }
+    }
+
+    private void offerToTail(int position, byte[] bytes, int start, int end) {
+        // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
+        WriteOrder after = settledThrough == file.addedAt() - 1
+                ? new WriteOrder(file.addedAt(), file.part(), position)
+                : WriteOrder.endOf(settledThrough);
+        if (tail != null && tail.first(bytes, start, end, after) instanceof TailHit hit) {
+            hits.add(hit);
+            hitPositions.add(position);
+        }
+    }
+
+    private void add(int position, long death) {
+        found.add(position, death);
+        built = null;
+    }
+
+    private DeletionVector found() {
+        if (built == null) {
+            built = found.build();
+        }
+        return built;
     }
 }

@@ -1,65 +1,69 @@
 package io.tidemark.engine.liveness;
 
-import io.tidemark.format.key.KeyBatch;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.sort.Strides;
-import io.tidemark.format.tail.KeySource;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.vector.DeathShard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
-import java.util.ArrayList;
+import io.tidemark.timeline.state.DeathRun;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
- * The one rule for which rows are live at an instant, shared by scans, lookups and settling. A row of a file that is
- * in the table is live unless the file's vector kills it by then, or its key is written again after the file's
- * settled instant and after the row itself.
+ * The one rule for which rows of a file are live at an instant. A row is dead if, by then, the file's vector has it, or the
+ * log of deaths has it with no doubt or with the row's own key, or the tail writes its key again after it.
  */
 public final class Liveness {
     private static final int PARALLEL_FILES = 8;
-    /** Hits wait to be confirmed together, at about 150 bytes each. This bounds them in a group of files. */
+
+    /** Fetching one key by position costs about as much as reading this many in a row. */
+    private static final int ROWS_PER_FETCH = 1024;
+
+    /** Hits and doubts wait to be confirmed, at about 150 bytes each. This bounds them in a group of files. */
     private static final int GROUP_ROWS = 1 << 19;
+
+    /** The commits that some file is not settled past, up to the instant {@code lastWrite}. */
+    record Unsettled(TailIndex keys, long lastWrite, ToLongFunction<DataFile> settledThrough) {
+        static final Unsettled NONE = new Unsettled(TailIndex.EMPTY, 0, _ -> 0);
+    }
 
     private final Readers readers;
     private final List<Column> keyColumns;
-    private final TailIndex tail;
-    private final LongPredicate repeats;
-    private final KeySource keys;
+    private final LoggedDeaths log;
+    private final Unsettled tail;
     private final TailSearch search;
-    private final long lastWrite;
 
-    /** {@code lastWrite} is the last commit of the tail that counts, or 0 if none does. */
-    public Liveness(Readers readers, List<Column> keyColumns, TailIndex tail, long lastWrite) {
-        this(readers, keyColumns, tail, _ -> true, readers.keySets(), lastWrite);
+    /** For files that are settled through the log's instant. */
+    public Liveness(Readers readers, List<Column> keyColumns, LoggedDeaths log) {
+        this(readers, keyColumns, log, Unsettled.NONE);
     }
 
-    Liveness(
-            Readers readers,
-            List<Column> keyColumns,
-            TailIndex tail,
-            LongPredicate repeats,
-            KeySource keys,
-            long lastWrite) {
+    Liveness(Readers readers, List<Column> keyColumns, LoggedDeaths log, Unsettled tail) {
         this.readers = readers;
         this.keyColumns = keyColumns;
+        this.log = log;
         this.tail = tail;
-        this.repeats = repeats;
-        this.keys = keys;
-        this.search = new TailSearch(tail, lastWrite, keys, readers.scheduler());
-        this.lastWrite = lastWrite;
+        this.search = new TailSearch(tail.keys(), tail.lastWrite(), readers.keySets(), readers.scheduler());
     }
 
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
-        return rows > tail.keys() / 8
-                ? new Liveness(readers, keyColumns, tail.withFilter(Strides.UNBROKEN), repeats, keys, lastWrite)
+        return rows > tail.keys().keys() / 8
+                ? new Liveness(
+                        readers,
+                        keyColumns,
+                        log,
+                        new Unsettled(
+                                tail.keys().withFilter(Strides.UNBROKEN), tail.lastWrite(), tail.settledThrough()))
                 : this;
     }
 
@@ -67,47 +71,42 @@ public final class Liveness {
         return search;
     }
 
-    /** Whether the file's vector alone cannot tell which of its rows are live. */
+    /** Whether only their keys can tell which of the file's rows are live. */
     public boolean unsettled(DataFile file) {
-        return file.settledThrough() < lastWrite;
+        return tail.settledThrough().applyAsLong(file) < tail.lastWrite();
     }
 
-    /** Starts checking rows of one file against the tail. */
-    public FileCheck check(DataFile file) {
-        return new FileCheck(file, search);
+    /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
+    public List<FileCheck> check(List<DataFile> files, long[] addresses) {
+        return check(files, shards -> readers.deaths().of(shards, addresses));
     }
 
-    /** Confirms the hits of several checks together, which takes fewer reads than one by one. */
+    /** Checks ascending positions of a settled file, and reads the keys of those in doubt. */
+    public FileCheck decide(DataFile file, int[] positions) {
+        long[] addresses = Arrays.stream(positions)
+                .mapToLong(position -> Address.of(file.id(), position))
+                .toArray();
+        return offerDoubted(check(List.of(file), addresses).getFirst());
+    }
+
+    /** Confirms the tail's hits of several checks together, which takes fewer reads than one by one. */
     public void confirm(List<FileCheck> checks) {
         search.confirm(
                 checks.stream().flatMap(check -> check.pendingHits().stream()).toList());
-        checks.stream().filter(check -> !check.pendingHits().isEmpty()).forEach(FileCheck::keepConfirmed);
+        checks.forEach(FileCheck::keepConfirmed);
     }
 
-    /** Each file's stored vector, united with what the tail supersedes. Reads the key columns of unsettled files. */
+    /** All the deaths of files that are in id order. It reads the keys of rows in doubt, and all those of unsettled files. */
     public List<DeletionVector> vectors(List<DataFile> files) {
-        List<DeletionVector> stored = readers.vectorsOf(files);
-        List<DeletionVector> superseded = superseded(files, Map.of());
-        return IntStream.range(0, files.size())
-                .mapToObj(i -> stored.get(i).union(superseded.get(i)))
-                .toList();
-    }
-
-    /**
-     * The rows of each file that the tail supersedes, whether or not they were dead already.
-     *
-     * @param suspects by file id, the only positions to check; other files have all their rows checked
-     */
-    public List<DeletionVector> superseded(List<DataFile> files, Map<Long, int[]> suspects) {
-        List<FileCheck> checks = new ArrayList<>();
+        List<FileCheck> checks = check(files, shards -> readers.deaths().in(shards, LoggedDeaths.addressesOf(files)));
+        int done = 0;
         int hits = 0;
-        for (List<DataFile> group :
-                groups(files, file -> suspects.get(file.id()) instanceof int[] few ? few.length : file.rows())) {
-            List<FileCheck> ofGroup = readers.scheduler().map(group, PARALLEL_FILES, file -> {
+        for (List<DataFile> group : groups(files)) {
+            List<FileCheck> ofGroup = checks.subList(done, done += group.size());
+            readers.scheduler().map(ofGroup, PARALLEL_FILES, check -> {
                 readers.scheduler().betweenSteps();
-                return suspects.get(file.id()) instanceof int[] few ? checkRows(file, few) : checkAllRows(file);
+                return check.unsettled() ? offerAll(check) : offerDoubted(check);
             });
-            checks.addAll(ofGroup);
             // Each confirmation reads from nearly every commit of the tail, so it waits for as many hits as fit.
             hits += ofGroup.stream()
                     .mapToInt(check -> check.pendingHits().size())
@@ -118,57 +117,66 @@ public final class Liveness {
             }
         }
         confirm(checks);
-        return checks.stream().map(FileCheck::superseded).toList();
+        return checks.stream().map(FileCheck::vector).toList();
     }
 
     /** Divides files, in order, into groups that are best checked together. */
     public static List<List<DataFile>> groups(List<DataFile> files) {
-        return groups(files, DataFile::rows);
+        return Groups.packed(files, file -> (double) file.rows() / GROUP_ROWS);
     }
 
-    private static List<List<DataFile>> groups(List<DataFile> files, ToLongFunction<DataFile> rowsToCheck) {
-        List<List<DataFile>> groups = new ArrayList<>();
-        long room = -1;
-        for (DataFile file : files) {
-            if (rowsToCheck.applyAsLong(file) > room) {
-                groups.add(new ArrayList<>());
-                room = GROUP_ROWS;
+    private List<FileCheck> check(List<DataFile> files, Function<List<DeathShard>, DigestRows> findDeaths) {
+        long foldedThrough =
+                files.stream().mapToLong(DataFile::foldedThrough).min().orElse(Long.MAX_VALUE);
+        List<DeathShard> shards = DeathRun.shardsOf(
+                log.runs().stream().filter(run -> run.through() > foldedThrough).toList());
+        CompletableFuture<List<DeletionVector>> reading = shards.isEmpty() || readers.hasVectorsOf(files)
+                ? CompletableFuture.completedFuture(readers.vectorsOf(files))
+                : readers.scheduler().fork(() -> readers.vectorsOf(files));
+        DigestRows deaths = findDeaths.apply(shards);
+        Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
+        List<FileCheck> checks = files.stream()
+                .map(file -> new FileCheck(
+                        file,
+                        vectors.next(),
+                        log.through(),
+                        unsettled(file) ? search : null,
+                        tail.settledThrough().applyAsLong(file)))
+                .toList();
+        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
+        for (int death = 0; death < deaths.size(); death++) {
+            checks.get(Arrays.binarySearch(ids, Address.fileId(deaths.key(death))))
+                    .addLogged(Address.position(deaths.key(death)), deaths.value(death), deaths.digest(death));
+        }
+        return checks;
+    }
+
+    private FileCheck offerDoubted(FileCheck check) {
+        int[] positions = check.inDoubt();
+        if (positions.length > check.file().rows() / ROWS_PER_FETCH + 1) {
+            return offerAll(check);
+        }
+        if (positions.length > 0) {
+            KeyEncoder encoder = new KeyEncoder(keyColumns);
+            List<Object[]> rows = readers.parquet().open(check.file().source()).fetch(keyColumns, positions);
+            for (int i = 0; i < positions.length; i++) {
+                byte[] key = encoder.encode(rows.get(i));
+                check.offer(positions[i], key, 0, key.length);
             }
-            groups.getLast().add(file);
-            room -= rowsToCheck.applyAsLong(file);
-        }
-        return groups;
-    }
-
-    private FileCheck checkRows(DataFile file, int[] positions) {
-        FileCheck check = check(file);
-        KeyEncoder encoder = new KeyEncoder(keyColumns);
-        List<Object[]> rows = readers.parquet().fetch(file.source(), keyColumns, positions);
-        for (int i = 0; i < positions.length; i++) {
-            byte[] key = encoder.encode(rows.get(i));
-            check.offer(positions[i], key, 0, key.length);
         }
         return check;
     }
 
-    private FileCheck checkAllRows(DataFile file) {
-        FileCheck check = check(file);
-        // A file of a commit in the tail has exactly the keys of its part, in the same order.
-        // So the tail has each row's own write, and only a second one can supersede it.
-        if (unsettled(file)
-                && !keys.replay(file.addedAt(), file.part(), offerTo(check, repeats), readers.scheduler())) {
-            readers.parquet().open(file.source()).readKeys(keyColumns, offerTo(check, tail::mayContain));
-        }
-        return check;
-    }
-
-    private Consumer<KeyBatch> offerTo(FileCheck check, LongPredicate hashes) {
-        return batch -> {
+    private FileCheck offerAll(FileCheck check) {
+        int[] rowsBefore = {0};
+        readers.parquet().open(check.file().source()).readKeys(keyColumns, batch -> {
             readers.scheduler().giveWay();
-            check.offerNext(batch, hashes);
+            check.offer(rowsBefore[0], batch, tail.keys()::mayContain);
+            rowsBefore[0] += batch.count();
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirm(List.of(check));
             }
-        };
+        });
+        return check;
     }
 }

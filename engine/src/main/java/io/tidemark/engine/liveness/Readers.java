@@ -3,11 +3,12 @@ package io.tidemark.engine.liveness;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetReader;
-import io.tidemark.format.tail.TailLoader;
+import io.tidemark.format.vector.DeathReader;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorReader;
 import io.tidemark.store.Slice;
@@ -24,11 +25,8 @@ public record Readers(
         ParquetFiles parquet,
         RunReader runs,
         VectorReader vectors,
+        DeathReader deaths,
         KeySetReader keySets) {
-    /** Takes a row's key, which is {@code bytes[start, end)} until it returns. */
-    public interface KeyVisitor {
-        void visit(int position, byte[] bytes, int start, int end);
-    }
 
     public static Readers of(NodeContext context) {
         return new Readers(
@@ -37,15 +35,17 @@ public record Readers(
                 context.parquet(),
                 new RunReader(context.store(), context.scheduler(), context.cache()),
                 new VectorReader(context.store(), context.cache()),
+                new DeathReader(context.store(), context.scheduler(), context.cache()),
                 new KeySetReader(context.store(), context.cache()));
     }
 
-    public DeletionVector vector(DataFile file) {
-        VectorRef stored = file.vector();
-        return stored == null ? DeletionVector.EMPTY : vectors.read(stored.slice());
+    public boolean hasVectorsOf(List<DataFile> files) {
+        return files.stream()
+                .allMatch(file ->
+                        file.vector() == null || vectors.cached(file.vector().slice()));
     }
 
-    /** As {@link #vector} for each file, in few requests. */
+    /** Each file's stored vector, in few requests. */
     public List<DeletionVector> vectorsOf(List<DataFile> files) {
         List<Slice> slices = files.stream()
                 .map(DataFile::vector)
@@ -66,9 +66,5 @@ public record Readers(
             }
             rowsBefore[0] += keys.count();
         });
-    }
-
-    public TailLoader tailLoader() {
-        return new TailLoader(keySets, scheduler);
     }
 }

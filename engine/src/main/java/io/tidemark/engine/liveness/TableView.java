@@ -1,5 +1,7 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Fanout;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
@@ -7,37 +9,71 @@ import io.tidemark.format.tail.TailIndex;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
+import io.tidemark.timeline.state.TailCommit;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
 public record TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
-    /** Null if the state is too old for the tail. */
+    /** Null if the state is too old for the tail. It holds at most {@code mostKeys}. */
     public static @Nullable TableView of(
-            Readers readers, Fanout fanout, RollingTail rolling, TableState state, long instant) {
+            Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant) {
         state.checkReadable(instant);
-        Long lastCommit = state.tail().commits().floorKey(instant);
-        long lastWrite = lastCommit == null ? 0 : lastCommit;
-        TailIndex tail = rolling.covering(settledInstant(state), lastWrite, state.tail()::keysBetween);
-        if (tail == null) {
+        Tail tail = state.tail();
+        long after = settledInstant(state);
+        Long lastCommit = tail.commits().floorKey(instant);
+        long lastWrite = lastCommit == null || lastCommit <= after ? 0 : lastCommit;
+        if (tail.keyCount() > mostKeys
+                && tail.between(after, lastWrite).stream()
+                                .mapToLong(TailCommit::keyCount)
+                                .sum()
+                        > mostKeys) {
+            throw ErrorCode.UNAVAILABLE.error("Over " + mostKeys + " written keys of table '" + state.name()
+                    + "' wait to be settled. Check that it has workers, and repeat the request.");
+        }
+        TailIndex keys = rolling.covering(after, lastWrite, tail::keysBetween);
+        if (keys == null) {
             return null;
         }
+        ToLongFunction<DataFile> settledThrough = file -> {
+            if (tail.log().behind().containsKey(file.id())
+                    && !tail.between(tail.log().settledThrough(file), Math.min(after, instant))
+                            .isEmpty()) {
+                throw behind(readers, state, file);
+            }
+            return tail.log().settledThrough(file);
+        };
         return new TableView(
                 readers,
                 fanout,
                 state,
                 instant,
-                new Liveness(readers, state.schema().keyColumns(), tail, lastWrite));
+                new Liveness(
+                        readers,
+                        state.schema().keyColumns(),
+                        new LoggedDeaths(List.copyOf(tail.log().runs().values()), instant),
+                        new Liveness.Unsettled(keys, lastWrite, settledThrough)));
     }
 
-    /** The state's tail has every commit after this instant, and none before. */
+    /** If the file still cannot be read, that is the better error. */
+    private static TidemarkException behind(Readers readers, TableState state, DataFile file) {
+        readers.parquet().open(file.source()).fetch(state.schema().keyColumns(), new int[] {0});
+        return ErrorCode.UNAVAILABLE.error("Settling could not read "
+                + file.source().location() + ". It tries again every minute, and at once on `tidemark compact`.");
+    }
+
+    /** Readers need every commit after this instant, and none before. A lost file must not make that grow for good. */
     public static long settledInstant(TableState state) {
-        return state.tail().commits().isEmpty()
-                ? state.instant()
-                : state.tail().commits().firstKey() - 1;
+        Tail tail = state.tail();
+        Long first = tail.commits()
+                .higherKey(tail.log().behind().isEmpty() ? 0 : tail.log().floor());
+        return first == null ? state.instant() : first - 1;
     }
 
     /** Null unless the file is in the table at this instant. */
@@ -69,7 +105,7 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
         while (low <= high) {
             long middle = (low + high) >>> 1;
             Map.Entry<Long, DataFile> next = files.ceilingEntry(middle);
-            int order = next == null ? 1 : compare(next.getValue(), part);
+            int order = next == null ? 1 : next.getValue().compareWith(part);
             if (order > 0) {
                 high = middle - 1;
             } else if (order < 0) {
@@ -79,11 +115,5 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
             }
         }
         return null;
-    }
-
-    private static int compare(DataFile file, PartKeys part) {
-        return file.addedAt() != part.instant()
-                ? Long.compare(file.addedAt(), part.instant())
-                : Integer.compare(file.part(), part.part());
     }
 }

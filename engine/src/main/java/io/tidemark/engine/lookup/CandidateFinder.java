@@ -42,6 +42,12 @@ final class CandidateFinder {
                 && index.spec().encodesKeyOf(view.state().schema());
     }
 
+    boolean findsMoreThan(int count, long after) {
+        AddressWindow window = new AddressWindow(after, count, id -> view.file(id) != null, _ -> false);
+        fill(window);
+        return window.finish().length == count && window.ceiling() != Address.AFTER_ALL;
+    }
+
     void fill(AddressWindow window) {
         fromTail.forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
         if (remaining.ranges().isEmpty()) {

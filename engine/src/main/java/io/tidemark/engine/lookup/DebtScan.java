@@ -4,6 +4,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
@@ -71,7 +72,7 @@ final class DebtScan {
         return (hash << POSITION_BITS | position) & Long.MAX_VALUE;
     }
 
-    private void forEachKey(DataFile file, Readers.KeyVisitor visitor) {
+    private void forEachKey(DataFile file, KeyVisitor visitor) {
         readers.forEachKey(file, index.columns(), visitor);
     }
 }

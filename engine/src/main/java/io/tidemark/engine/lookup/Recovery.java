@@ -50,6 +50,8 @@ final class Recovery {
                         .anyMatch(file -> file.source().location().equals(location)
                                 || (file.vector() instanceof VectorRef vector
                                         && vector.slice().location().equals(location)))
+                || state.tail().log().shards().stream()
+                        .anyMatch(shard -> shard.slice().location().equals(location))
                 || state.tail().commits().values().stream()
                         .flatMap(commit -> commit.parts().stream())
                         .anyMatch(keys -> keys.slice().location().equals(location));

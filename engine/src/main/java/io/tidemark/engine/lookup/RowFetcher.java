@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
@@ -8,16 +9,17 @@ import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.store.BulkReads;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns candidates into rows. It drops the dead ones, and those that only share a hash with what was asked for. */
@@ -25,17 +27,15 @@ final class RowFetcher {
     @SuppressWarnings("ArrayRecordComponent")
     private record Candidates(DataFile file, int[] positions) {}
 
-    private record Fetched(List<Row> rows, FileCheck check) {}
-
     private final TableView view;
     private final KeptFetches fetches;
     private final KeyRanges ranges;
     private final ReadTrace trace;
     private final int wantedColumns;
     /** The wanted columns, and then any that only the checks need. */
-    private final List<Column> settledColumns;
+    private final List<Column> plainColumns;
 
-    private final List<Column> unsettledColumns;
+    private final List<Column> keyedColumns;
     private final List<Column> hashedColumns;
     private final List<Column> keyColumns;
 
@@ -53,25 +53,38 @@ final class RowFetcher {
         this.wantedColumns = wanted.size();
         this.hashedColumns = index.layout() == Layout.HASH ? index.columns() : List.of();
         this.keyColumns = view.state().schema().keyColumns();
-        this.settledColumns = union(wanted, hashedColumns);
-        this.unsettledColumns = union(settledColumns, keyColumns);
+        this.plainColumns = union(wanted, hashedColumns);
+        this.keyedColumns = union(plainColumns, keyColumns);
     }
 
     /** Addresses must ascend, and name files that are in the table. */
     List<Row> fetch(long[] addresses) {
+        List<Candidates> files = byFile(addresses);
+        Supplier<List<FileCheck>> checking =
+                () -> view.liveness().check(files.stream().map(Candidates::file).toList(), addresses);
+        Scheduler scheduler = view.readers().scheduler();
+        // One row is most likely live, so on a cold store it is fetched while its deaths are looked for.
+        boolean overlap = addresses.length == 1
+                && !plainColumns.isEmpty()
+                && view.fanout().cold();
+        CompletableFuture<List<FileCheck>> checked =
+                overlap ? scheduler.fork(checking) : CompletableFuture.completedFuture(checking.get());
+        List<Object[]> early = overlap
+                ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions())
+                : null;
+        List<FileCheck> checks = scheduler.await(checked);
+        IntFunction<List<Row>> fetchFile = i -> fetch(files.get(i).positions(), checks.get(i), early);
         boolean bulk = addresses.length > Lookup.FIRST_BATCH;
-        List<Fetched> fetched =
-                view.fanout().map(byFile(addresses), file -> bulk ? BulkReads.during(() -> fetch(file)) : fetch(file));
-        view.liveness().confirm(fetched.stream().map(Fetched::check).toList());
-        List<Row> live = new ArrayList<>();
-        for (Fetched ofFile : fetched) {
-            for (Row row : ofFile.rows()) {
-                if (!ofFile.check().superseded().kills(Address.position(row.address()), view.instant())) {
-                    live.add(row);
-                }
-            }
-        }
-        return live;
+        List<List<Row>> fetched = view.fanout()
+                .map(
+                        IntStream.range(0, files.size()).boxed().toList(),
+                        i -> bulk ? BulkReads.during(() -> fetchFile.apply(i)) : fetchFile.apply(i));
+        view.liveness().confirm(checks);
+        return IntStream.range(0, files.size())
+                .boxed()
+                .flatMap(i ->
+                        fetched.get(i).stream().filter(row -> !checks.get(i).kills(Address.position(row.address()))))
+                .toList();
     }
 
     /** Whether the row's record key is one that was asked for, live or not. Only for a record-key index. */
@@ -96,49 +109,29 @@ final class RowFetcher {
         return files;
     }
 
-    private Fetched fetch(Candidates candidates) {
-        DataFile file = candidates.file();
-        boolean overlap = candidates.positions().length == 1 && startSlowVector(file);
-        int[] positions = overlap
-                ? candidates.positions()
-                : Arrays.stream(candidates.positions())
-                        .filter(sparedByVector(file))
+    /** @param early the candidates' values with their keys, if they have been read already */
+    private List<Row> fetch(int[] candidates, FileCheck check, @Nullable List<Object[]> early) {
+        int[] positions = early != null
+                ? candidates
+                : Arrays.stream(candidates)
+                        .filter(position -> !check.kills(position))
                         .toArray();
-        boolean unsettled = view.liveness().unsettled(file);
-        List<Column> columns = unsettled ? unsettledColumns : settledColumns;
-        List<Object[]> values = read(file, columns, positions);
+        boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
+        List<Column> columns = needsKeys || early != null ? keyedColumns : plainColumns;
+        List<Object[]> values = early != null ? early : read(check.file(), columns, positions);
         @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
-        @Nullable KeyBatch keys = unsettled ? keysOf(values, columns, keyColumns) : null;
-        Fetched fetched = new Fetched(new ArrayList<>(), view.liveness().check(file));
-        IntPredicate spared = overlap ? sparedByVector(file) : _ -> true;
+        @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, keyColumns) : null;
+        List<Row> rows = new ArrayList<>();
         for (int i = 0; i < positions.length; i++) {
-            if (spared.test(positions[i])
-                    && (hashed == null
-                            || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1]))) {
+            if (hashed == null || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1])) {
                 if (keys != null) {
-                    fetched.check().offer(positions[i], keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+                    check.offer(positions[i], keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
                 }
-                fetched.rows()
-                        .add(new Row(Address.of(file.id(), positions[i]), Arrays.copyOf(values.get(i), wantedColumns)));
+                rows.add(new Row(
+                        Address.of(check.file().id(), positions[i]), Arrays.copyOf(values.get(i), wantedColumns)));
             }
         }
-        return fetched;
-    }
-
-    /** One row is most likely live, so it is fetched while a vector that must come from the store is on its way. */
-    private boolean startSlowVector(DataFile file) {
-        boolean slow = view.fanout().cold()
-                && file.vector() instanceof VectorRef stored
-                && !view.readers().vectors().cached(stored.slice());
-        if (slow) {
-            view.fanout().startIfFree(() -> view.readers().vector(file));
-        }
-        return slow;
-    }
-
-    private IntPredicate sparedByVector(DataFile file) {
-        DeletionVector vector = view.readers().vector(file);
-        return position -> !vector.kills(position, view.instant());
+        return rows;
     }
 
     private List<Object[]> read(DataFile file, List<Column> columns, int[] positions) {

@@ -1,8 +1,6 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
@@ -10,17 +8,12 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.engine.verify.Verifier;
-import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
-import io.tidemark.format.tail.RollingTail;
-import io.tidemark.format.tail.Scratch;
-import io.tidemark.format.tail.TailBudget;
-import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.change.Change;
-import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -36,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -44,28 +36,28 @@ import org.roaringbitmap.RoaringBitmap;
 public final class TableReader {
     private static final Duration REHEARSAL = Duration.ofSeconds(2);
 
+    /** A read of more rows than this has the tail settled first, and then needs no key of theirs. */
+    private static final int MOST_KEYS_FETCHED = 128;
+
     private record Question(IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns) {}
 
     private final Readers readers;
-    private final Fanout fanout;
+
     private final TableSource source;
     private final Recovery recovery;
-    private final TailLoader tailLoader;
-    private final RollingTail tail;
+    private final TableViews views;
     private final Warmth warmth;
     private final long smallRunRows;
+    private final long mostTailKeys;
 
-    public TableReader(NodeContext context, TableSource source, Scratch scratch) {
+    public TableReader(NodeContext context, TableSource source) {
         this.readers = Readers.of(context);
-        this.fanout = new Fanout(context.scheduler(), context.store());
+
         this.source = source;
         this.recovery = new Recovery(source);
-        this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
-        this.tail = new RollingTail(
-                tailLoader,
-                new TailBudget(context.settings().tailHeapKeys(), scratch, context.scheduler()),
-                context.scheduler());
+        this.views = new TableViews(context, readers, source, recovery);
         this.warmth = new Warmth(readers);
+        this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
     }
 
@@ -115,7 +107,10 @@ public final class TableReader {
             TableState state = source.known();
             CompletableFuture<?> directories =
                     readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
-            view(state, state.instant());
+            readers.deaths().loadHeads(state.tail().log().shards());
+            if (state.tail().keyCount() <= mostTailKeys) {
+                views.at(state, state.instant());
+            }
             readers.scheduler().await(directories);
         }
     }
@@ -123,14 +118,7 @@ public final class TableReader {
     /** Lookups will need the keys of these commits as soon as the log's end is confirmed, so their reads begin now. */
     public void expect(Supplier<List<Change>> unconfirmed) {
         if (warmth.wanted()) {
-            readers.scheduler()
-                    .start(() -> unconfirmed.get().stream()
-                            .flatMap(change ->
-                                    change instanceof Committed commit ? commit.parts().stream() : Stream.empty())
-                            .map(Part::keys)
-                            .filter(Objects::nonNull)
-                            .limit(TailLoader.MOST_EXPECTED)
-                            .forEach(tailLoader::expect));
+            readers.scheduler().start(() -> views.expect(unconfirmed.get()));
         }
     }
 
@@ -140,7 +128,7 @@ public final class TableReader {
         List<Column> columns = columns(state.schema(), options);
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query =
-                (now, after) -> Scan.rows(view(now, start.instant()), columns, after, options.limit(), trace);
+                (now, after) -> Scan.rows(wholeFiles(now, start.instant()), columns, after, options.limit(), trace);
         return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
     }
 
@@ -193,16 +181,20 @@ public final class TableReader {
 
     /** By file id, the positions that are dead at an instant. The files must be in the table then. */
     public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
-        return recovering(source.fresh(), at, view -> deadPositions(view, files));
+        TableState state = source.fresh();
+        return views.recovering(
+                isLarge(state) ? views.settled(state, at, false) : state, at, view -> deadPositions(view, files));
     }
 
     /** Compares a whole index with the data at an instant, or at the latest one. */
     public Verification verify(String indexName, @Nullable Long at) {
         return source.whilePinned(state -> {
             long indexId = ready(state.index(indexName)).id();
-            return recovering(
-                    state,
-                    at == null ? state.instant() : at,
+            long instant = at == null ? state.instant() : at;
+            state.checkReadable(instant);
+            return views.recovering(
+                    source.surveyors(state) == null ? state : views.settled(state, instant, true),
+                    instant,
                     view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
                             .verify());
         });
@@ -218,27 +210,31 @@ public final class TableReader {
 
     private Iterator<Row> rows(
             Question question, TableState state, long after, long limit, KeptFetches fetches, ReadTrace trace) {
-        TableView view = view(state, question.start().instant());
+        TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
-        CandidateFinder finder =
-                new CandidateFinder(view, ready(view.state().index(index.id())), question.ranges(), trace);
+        boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
+        if (needsNoValues
+                && limit > MOST_KEYS_FETCHED
+                && state.tail().unsettledBy(view.instant())
+                && finder(view, question, new ReadTrace(false)).findsMoreThan(MOST_KEYS_FETCHED, after)) {
+            view = views.at(views.settled(state, view.instant(), false), view.instant());
+        }
         RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
-        return Lookup.rows(view, finder, fetcher, trace, after, limit);
+        return Lookup.rows(view, finder(view, question, trace), fetcher, trace, after, limit);
     }
 
-    /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */
-    private <T> T recovering(TableState first, long at, Function<TableView, T> work) {
-        TableState state = first;
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return work.apply(view(state, at));
-            } catch (DamagedObjectException damage) {
-                if (attempt == ResumingRows.MAX_ATTEMPTS) {
-                    throw damage;
-                }
-                state = recovery.after(damage, state, at);
-            }
-        }
+    private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
+        return new CandidateFinder(
+                view, ready(view.state().index(question.index().id())), question.ranges(), trace);
+    }
+
+    private TableView wholeFiles(TableState state, long instant) {
+        return views.at(isLarge(state) ? views.settled(state, instant, false) : state, instant);
+    }
+
+    /** Whether reading its keys takes longer than a round of settling. */
+    private boolean isLarge(TableState state) {
+        return state.files().live().rows() > 4 * smallRunRows;
     }
 
     private static Map<Long, RoaringBitmap> deadPositions(TableView view, List<DataFile> asked) {
@@ -255,15 +251,6 @@ public final class TableReader {
             }
         }
         return dead;
-    }
-
-    /** The view has a newer state if settling has overtaken this one. */
-    private TableView view(TableState state, long instant) {
-        TableView view = TableView.of(readers, fanout, tail, state, instant);
-        while (view == null) {
-            view = TableView.of(readers, fanout, tail, source.fresh(), instant);
-        }
-        return view;
     }
 
     private static Index ready(Index index) {

@@ -25,6 +25,15 @@ public interface TableSource {
         return FreshHashes.NONE;
     }
 
+    /**
+     * Has the tail settled through an instant, and returns whether that was done.
+     *
+     * @param atAnyCost otherwise it gives up after a moment
+     */
+    default boolean settle(long instant, boolean atAnyCost) {
+        return false;
+    }
+
     /** Asks for the run to be discarded, so that its files are indexed again. */
     void reportDamagedRun(long indexId, long runId);
 

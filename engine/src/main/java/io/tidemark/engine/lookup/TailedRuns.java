@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.DataFile;
@@ -17,13 +18,18 @@ record TailedRuns(TableState state, ReadCache cache) {
     private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
     boolean holds(DataFile file) {
-        return state.tail().commits().containsKey(file.addedAt());
+        return inTail(file.addedAt());
     }
 
     boolean holds(Index index, StoredRun stored) {
         // Commits leave the tail oldest first, so what one state says of a run holds for all others.
         long oldest = cache.get(new Key(state.paths(), index.id(), stored.id()), () -> oldestCommit(stored), _ -> 0);
-        return state.tail().commits().containsKey(oldest);
+        return inTail(oldest);
+    }
+
+    private boolean inTail(long instant) {
+        return instant > TableView.settledInstant(state)
+                && state.tail().commits().containsKey(instant);
     }
 
     /** Returns 0, which is no commit's instant, unless all the run's files are from commits in the tail. */

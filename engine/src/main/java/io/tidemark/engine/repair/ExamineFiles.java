@@ -33,7 +33,7 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
         Examination examined = Examination.of(node.store(), file.source());
         if (!decoded.isEmpty() && examined.likeness() == Examination.Likeness.SAME) {
             try {
-                Readers.of(node).vector(file);
+                Readers.of(node).vectorsOf(List.of(file));
                 node.parquet()
                         .open(examined.found())
                         .rows(decoded)

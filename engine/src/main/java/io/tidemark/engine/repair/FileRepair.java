@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,9 @@ public record FileRepair(Term term) {
      * Accepts the files that are proven the same, and indexes afresh those that need no proof. Then it throws if any
      * are left.
      *
-     * @param settle runs first if a file must be past its own commit
+     * @param whileSettled runs its second argument while the vectors of the files with these ids have all their deaths
      */
-    public void accept(boolean trusted, boolean digestAll, Runnable settle) {
+    public void accept(boolean trusted, boolean digestAll, BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
         Map<String, ObjectInfo> present = new FileIdentity(
                         term.node().store(), term.scheduler(), term.node().cache())
@@ -68,10 +69,20 @@ public record FileRepair(Term term) {
                                 || (digestAll && Digests.lacksDigest(file)))
                 .toList();
         List<Examiner.Finding> left = new Examiner(term).accept(doubtful, List.of(), trusted, Effort.REQUESTED);
-        if (left.stream()
-                .anyMatch(finding -> unproven(finding) && !term.state().tail().isPastOwnCommit(finding.file()))) {
-            settle.run();
+        List<Long> unproven = left.stream()
+                .filter(FileRepair::unproven)
+                .map(finding -> finding.file().id())
+                .toList();
+        if (!unproven.isEmpty()) {
+            whileSettled.accept(unproven, () -> indexAfresh(left));
         }
+        TableState after = term.confirmedState();
+        report(left.stream()
+                .filter(finding -> after.retains(finding.file().id()))
+                .toList());
+    }
+
+    private void indexAfresh(List<Examiner.Finding> left) {
         TableState state = term.confirmedState();
         Map<Long, ParquetSource> successors = new TreeMap<>();
         for (Examiner.Finding finding : left) {
@@ -81,11 +92,7 @@ public record FileRepair(Term term) {
                 successors.put(file.id(), finding.examined().found());
             }
         }
-        TableState after = term.record(new FilesWithdrawn(List.copyOf(successors.keySet()), successors))
-                .state();
-        report(left.stream()
-                .filter(finding -> after.retains(finding.file().id()))
-                .toList());
+        term.record(new FilesWithdrawn(List.copyOf(successors.keySet()), successors));
     }
 
     private static void report(List<Examiner.Finding> left) {

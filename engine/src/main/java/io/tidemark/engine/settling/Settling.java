@@ -1,147 +1,270 @@
 package io.tidemark.engine.settling;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.folding.DeathMerge;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.task.Lane;
-import io.tidemark.format.tail.KeyGroup;
-import io.tidemark.timeline.change.Settled;
-import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeathShard;
+import io.tidemark.timeline.change.DeathsLogged;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Turns the tail's keys into deletion vectors. */
+/**
+ * Turns the tail's keys into deaths of rows, a round at a time. Through a record-key index a round costs what its keys
+ * touch, so it comes every few seconds. Without one it reads every key of the table, so it is rare.
+ */
 public final class Settling {
-    /** Every task of a round names all its commits. */
-    private static final int MOST_COMMITS = 20_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Settling.class);
 
-    /** A round that begins late takes more keys, because its cost is mostly that of passing over the table. */
-    private static final double MOST_KEYS_PER_USUAL = 1.5;
+    /** Fewer keys and commits are no burden to readers, so they wait for the table's upkeep. */
+    private static final int SHARE_OF_TASK_ROWS_WORTH_A_ROUND = 128;
+
+    private static final int COMMITS_WORTH_A_ROUND = 256;
+
+    /** Tiny commits make a tail slow to load too. */
+    private static final int LONG_TAIL_COMMITS = 2500;
+
+    private static final int TASKS_OF_A_HUGE_TABLE = 256;
 
     private final Term term;
-    private final Packing packing;
     private final UnreadableFiles unreadable;
-    private volatile boolean metDamage;
+    private final Rounds rounds;
+    private final KeyIndexing keyIndexing;
+    private final Keepers keepers;
+    private volatile long lastRoundNanos;
 
-    public Settling(Term term, Packing packing, UnreadableFiles unreadable) {
+    public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing) {
         this.term = term;
-        this.packing = packing;
         this.unreadable = unreadable;
+        this.keyIndexing = keyIndexing;
+        this.keepers = new Keepers(term);
+        this.lastRoundNanos = term.scheduler().nanoTime();
+        this.rounds = new Rounds(term, Duration.ZERO);
     }
 
-    /** Settles the commits up to the present, in as many rounds as their keys need. */
-    public void catchUp(Effort effort) {
-        long goal = term.state().instant();
-        if (!term.state().tail().behind().isEmpty()) {
-            round(effort);
+    /** How many of the longest rounds the tail holds, by its keys or by its commits. */
+    public static double roundsIn(Tail tail, Settings settings) {
+        return Math.max(
+                (double) tail.keyCount() / settings.settleKeys(),
+                (double) tail.commits().size() / LONG_TAIL_COMMITS);
+    }
+
+    /** Whether a round reads little beside its own keys. */
+    public boolean quick() {
+        TableState state = term.state();
+        Index index = IndexShare.usable(state);
+        long sifted = index == null
+                ? state.files().stored().rows()
+                : index.coverage().debt().stream()
+                        .map(state::file)
+                        .filter(Objects::nonNull)
+                        .mapToLong(DataFile::rows)
+                        .sum();
+        return sifted <= term.settings().taskRows()
+                || sifted / term.settings().settleRowsPerKey() < state.tail().keyCount();
+    }
+
+    /** Whether the tail is worth a round. */
+    private boolean due() {
+        TableState state = term.state();
+        Tail tail = state.tail();
+        Settings settings = term.settings();
+        if (!tail.unsettledBy(Long.MAX_VALUE)) {
+            return false;
         }
-        while (term.state().tail().unsettledBy(goal)) {
-            round(effort);
+        // Keys that are only kept for a file that is behind do not count.
+        long keys = tail.log().behind().isEmpty()
+                ? tail.keyCount()
+                : tail.between(tail.log().through(), Long.MAX_VALUE).stream()
+                        .mapToLong(TailCommit::keyCount)
+                        .sum();
+        int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
+        if (keys > settings.tailHeapKeys() / 2) {
+            return true;
+        }
+        if (quick()) {
+            return keys >= settings.taskRows() / SHARE_OF_TASK_ROWS_WORTH_A_ROUND || commits >= COMMITS_WORTH_A_ROUND;
+        }
+        // An index that is on its way will make the round cheap, and the round would slow its build.
+        return !indexIsComing(state) && (keys >= settings.settleKeys() || commits >= LONG_TAIL_COMMITS);
+    }
+
+    public void start() {
+        term.whenever(
+                "Settling table " + term.state().name(),
+                () -> term.state().tail().unsettledBy(Long.MAX_VALUE),
+                interval(),
+                this::keepUp);
+    }
+
+    private void keepUp() {
+        rounds.run(() -> {
+            if (due()) {
+                roundUnlessIndexing();
+            }
+        });
+    }
+
+    /** For the table's upkeep: settles what has not been worth a round, and tries the files that are behind. */
+    public void tidy() {
+        rounds.run(() -> {
+            TableState state = term.state();
+            boolean wanted = state.tail().unsettledBy(Long.MAX_VALUE) || lags(state);
+            double size = (double) state.files().live().rows()
+                    / (TASKS_OF_A_HUGE_TABLE * term.settings().taskRows());
+            // However few its keys, a round with no index reads those of the whole table, so a huge one has fewer.
+            boolean rested = size <= 1
+                    || term.scheduler().since(lastRoundNanos).toMillis()
+                            >= size * term.settings().upkeepMillis();
+            if (wanted && (quick() || (rested && !indexIsComing(state)))) {
+                roundUnlessIndexing();
+            }
+        });
+    }
+
+    /** Settles every file that can be read through an instant, in as many rounds as that takes. */
+    public void catchUp(long instant) {
+        if (term.state().tail().unsettledBy(instant) || lags(term.state())) {
+            rounds.run(() -> {
+                for (boolean first = lags(term.state());
+                        first || term.state().tail().unsettledBy(instant);
+                        first = false) {
+                    round(Effort.REQUESTED);
+                }
+            });
         }
     }
 
-    /** Finishes the round that a takeover or a failure has cut short, or else makes a new one. */
-    public void round(Effort effort) {
-        metDamage = false;
+    private Duration interval() {
+        return Duration.ofMillis(term.settings().settleMillis());
+    }
+
+    /** Whether a file has yet to meet commits that the others are settled past. */
+    private static boolean lags(TableState state) {
+        return !state.tail().between(0, state.tail().log().through()).isEmpty();
+    }
+
+    private static boolean indexIsComing(TableState state) {
+        return IndexShare.usable(state) == null
+                && IndexShare.onKey(state).anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0);
+    }
+
+    private void roundUnlessIndexing() {
+        if (!keyIndexing.begin()) {
+            round(Effort.BACKGROUND);
+        }
+    }
+
+    private void round(Effort effort) {
+
+        while (!term.awaitCondition(interval(), () -> !term.board().workers().isEmpty())) {
+            LOG.debug("Settling waits for a worker");
+        }
+        lastRoundNanos = term.scheduler().nanoTime();
+        unreadable.passOver(() -> {
+            try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
+                RoundPlan plan = RoundPlan.of(
+                        job.snapshot(), term.settings().settleKeys() * 3 / 2, file -> !unreadable.has(file));
+                List<DeathShard> deaths = plan.keys().isEmpty() ? List.of() : findDeaths(job, plan);
+                job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
+            }
+        });
+    }
+
+    private List<DeathShard> findDeaths(Job job, RoundPlan plan) {
+        TableState state = job.snapshot();
+
+        List<String> choice = keepers.choose(state);
+        int ranges = choice.size();
+        while (plan.keyCount() / ranges > term.shuffleRows(plan.keyCount())) {
+            ranges *= 2;
+        }
+        List<DealKeys.Done> dealt = deal(job, plan, ranges);
+        Dealt writes = Dealt.join(dealt.stream().map(DealKeys.Done::writes));
+        Dealt sifted = sift(job, plan, writes, ranges);
+        List<DeathShard> pieces = new ArrayList<>(settleRanges(job, plan, choice, ranges, writes, sifted));
+        dealt.forEach(done -> pieces.addAll(done.deaths()));
+        return pieces.size() <= 1 ? pieces : new DeathMerge(term, job).of(pieces);
+    }
+
+    private List<DealKeys.Done> deal(Job job, RoundPlan plan, int ranges) {
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        int keysPerTask = Math.ceilDiv(term.shuffleRows(plan.keyCount()), 2);
+        return job.awaitAll(plan.stretches(keysPerTask, term.settings().packParts()).stream()
+                .map(stretches -> job.run(new DealKeys(stretches, ranges, job.output()), group))
+                .toList());
+    }
+
+    private Dealt sift(Job job, RoundPlan plan, Dealt writes, int ranges) {
+        long rows = plan.sifted().stream().mapToLong(DataFile::rows).sum();
+        TaskGroup group = new TaskGroup(rows <= term.settings().taskRows() ? Lane.QUICK : Lane.UPKEEP);
+        List<Column> keyColumns = job.snapshot().schema().keyColumns();
+        return Dealt.join(job
+                .awaitAll(Groups.ofRows(plan.sifted(), 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
+                        .map(files -> job.run(
+                                new SiftFiles(keyColumns, files, writes, plan.keyCount(), ranges, job.output()), group))
+                        .toList())
+                .stream());
+    }
+
+    private List<DeathShard> settleRanges(
+            Job job, RoundPlan plan, List<String> choice, int ranges, Dealt writes, Dealt sifted) {
+        IndexShare index = new IndexShare(job.snapshot(), plan.index(), plan.window(), term.settings());
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        List<CompletableFuture<SettleRange.Done>> tasks = new ArrayList<>();
+        for (int range : IntStream.range(0, ranges)
+                .filter(range -> !writes.range(range).isEmpty())
+                .toArray()) {
+            int keeper = range / (ranges / choice.size());
+            Function<Boolean, CompletableFuture<SettleRange.Done>> run = withAllFiles -> keepers.run(
+                    job,
+                    new SettleRange(
+                            plan.window(),
+                            HashRange.share(keeper, choice.size()),
+                            writes.range(range),
+                            sifted.range(range),
+                            index.in(HashRange.share(range, ranges), withAllFiles),
+                            job.output()),
+                    group,
+                    choice.get(keeper));
+            tasks.add(run.apply(false)
+                    .thenCompose(
+                            done -> done.lacksFiles() ? run.apply(true) : CompletableFuture.completedFuture(done)));
+        }
         try {
-            unreadable.passOver(() -> runRound(effort));
+            return job.awaitAll(tasks).stream()
+                    .flatMap(done -> done.deaths().stream())
+                    .toList();
         } catch (DamagedObjectException damage) {
-            metDamage = true;
+            if (plan.index() instanceof Index probed) {
+                probed.coverage().runs().values().stream()
+                        .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
+                        .forEach(stored -> IndexTasks.discard(term, probed.id(), stored.id(), damage));
+            }
             throw damage;
         }
-    }
-
-    /** Whether the last round failed in a way that repeating it at once will not mend. */
-    public boolean metDamage() {
-        return metDamage;
-    }
-
-    private void runRound(Effort effort) {
-        Tail tail = term.state().tail();
-        long through = tail.inRound() ? tail.begunThrough() : packing.closeRound(this::reach, effort);
-        try (Job job = Job.pinned(term, Pin.Kind.SETTLE, effort.patience())) {
-            TableState snapshot = job.snapshot();
-            // A removed file is read only at instants before its removal.
-            List<DataFile> files = snapshot.retainedFiles()
-                    .filter(file -> !snapshot.tail()
-                            .between(file.settledThrough(), Math.min(through, file.removedAt() - 1))
-                            .isEmpty())
-                    .toList();
-            List<KeyGroup> keys = snapshot.tail().keysBetween(0, through);
-            TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            Map<Long, int[]> suspects = new SuspectSearch(term, job, tasks, keys)
-                    .narrow(files, files.stream().anyMatch(unreadable::has));
-            // The record-key index can vouch for a file that cannot be read.
-            Map<Boolean, List<DataFile>> behind = files.stream()
-                    .collect(Collectors.groupingBy(file -> unreadable.has(file)
-                            && !(suspects.get(file.id()) instanceof int[] few && few.length == 0)));
-            job.awaitAll(divide(behind.getOrDefault(false, List.of()), suspects).stream()
-                    .map(group -> job.run(
-                                    new SettleFiles(
-                                            snapshot.schema(), keys, group, among(group, suspects), job.output()),
-                                    tasks)
-                            .thenCompose(vectors -> job.record(new VectorsGrown(
-                                    job.pin(),
-                                    through,
-                                    group.stream().map(DataFile::id).toList(),
-                                    vectors.byFile()))))
-                    .toList());
-            job.await(job.record(new Settled(
-                    job.pin(),
-                    through,
-                    behind.getOrDefault(true, List.of()).stream()
-                            .map(DataFile::id)
-                            .toList())));
-        }
-    }
-
-    /** The files that need reading, in groups of about equal work. */
-    private List<List<DataFile>> divide(List<DataFile> files, Map<Long, int[]> suspects) {
-        ToLongFunction<DataFile> work = file -> suspects.get(file.id()) instanceof int[] few
-                ? (long) few.length * Suspects.ROWS_PER_FETCH
-                : file.rows();
-        return Groups.packed(
-                files.stream().filter(file -> work.applyAsLong(file) > 0).toList(),
-                file -> Math.max(
-                        work.applyAsLong(file) / (2.0 * term.settings().taskRows()), 1.0 / IndexTasks.FILES_PER_TASK));
-    }
-
-    private static Map<Long, int[]> among(List<DataFile> files, Map<Long, int[]> suspects) {
-        return files.stream()
-                .map(DataFile::id)
-                .filter(suspects::containsKey)
-                .collect(Collectors.toMap(id -> id, suspects::get, (first, second) -> first, TreeMap::new));
-    }
-
-    /** As far as the workers' memory for keys allows, but at least one commit. It never ends inside a pack. */
-    private long reach(TableState state) {
-        Tail tail = state.tail();
-        double mostKeys = MOST_KEYS_PER_USUAL * term.settings().settleKeys();
-        long keys = 0;
-        int commits = 0;
-        long lastEnd = tail.settledThrough();
-        for (TailCommit commit : tail.between(tail.settledThrough(), state.instant())) {
-            keys += commit.keyCount();
-            if ((++commits > MOST_COMMITS || keys > mostKeys) && lastEnd > tail.settledThrough()) {
-                return lastEnd;
-            }
-            if (!tail.packGoesOnAfter(commit.instant())) {
-                lastEnd = commit.instant();
-            }
-        }
-        return state.instant();
     }
 }

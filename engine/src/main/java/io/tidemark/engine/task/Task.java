@@ -7,12 +7,15 @@ import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.compaction.CarryDeaths;
 import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.folding.FoldDeaths;
+import io.tidemark.engine.folding.MergeDeaths;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.repair.ExamineFiles;
-import io.tidemark.engine.settling.FindSuspects;
-import io.tidemark.engine.settling.PackKeys;
-import io.tidemark.engine.settling.SettleFiles;
+import io.tidemark.engine.settling.DealKeys;
+import io.tidemark.engine.settling.SettleRange;
+import io.tidemark.engine.settling.SiftFiles;
 import io.tidemark.engine.verify.TakeSurvey;
 
 /** Self-contained work for any worker. It writes only under new names, so it can run twice. */
@@ -22,9 +25,12 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(MergeRange.class),
-    @JsonSubTypes.Type(PackKeys.class),
-    @JsonSubTypes.Type(FindSuspects.class),
-    @JsonSubTypes.Type(SettleFiles.class),
+    @JsonSubTypes.Type(DealKeys.class),
+    @JsonSubTypes.Type(SiftFiles.class),
+    @JsonSubTypes.Type(SettleRange.class),
+    @JsonSubTypes.Type(MergeDeaths.class),
+    @JsonSubTypes.Type(FoldDeaths.class),
+    @JsonSubTypes.Type(CarryDeaths.class),
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),

@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class BoardSurveyors implements Surveyors {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int TASKS_OF_A_LARGE_TABLE = 16;
-    /** On a server an unsettled key costs at least this many rows' time, as only workers keep the tail's packed keys. */
-    private static final int ROWS_PER_TAIL_KEY = 16;
 
     private final Scheduler scheduler;
     private final TaskBoard board;
@@ -34,17 +31,11 @@ public final class BoardSurveyors implements Surveyors {
         this.lifetime = lifetime;
     }
 
-    /**
-     * Null if the work is better done on the server. Each worker would hold the whole tail, so a very long one keeps it
-     * there too.
-     */
+    /** Null if the work is better done on the server. */
     public static @Nullable Surveyors ifWorthwhile(
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
-        Settings settings = node.settings();
-        long tailKeys = state.tail().keyCount();
-        long work = state.files().live().rows() + ROWS_PER_TAIL_KEY * tailKeys;
-        boolean worthwhile =
-                work > TASKS_OF_A_LARGE_TABLE * settings.taskRows() && tailKeys <= 2 * settings.settleKeys();
+        boolean worthwhile = state.files().live().rows()
+                > TASKS_OF_A_LARGE_TABLE * node.settings().taskRows();
         return worthwhile ? new BoardSurveyors(node.scheduler(), board, lifetime) : null;
     }
 

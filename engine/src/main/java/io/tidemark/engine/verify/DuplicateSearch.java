@@ -2,6 +2,9 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.FileCheck;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.Coverage;
@@ -11,10 +14,16 @@ import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * other, so every step may take a newer state, and the search needs no pin.
  *
  * <p>Only a first import can bring duplicates. So the search leaves out the commits that are still in the tail, and for
- * the other files their vectors alone tell which rows are dead.
+ * the other files their vectors and the log of deaths tell which rows are dead.
  */
 public final class DuplicateSearch {
     private static final int RANGES_PER_TASK = 4;
+    private static final int PARALLEL_FILES = 8;
 
     private final Readers readers;
     private final Index index;
@@ -45,7 +55,7 @@ public final class DuplicateSearch {
         Coverage coverage = state.index(index.id()).coverage();
         LongStream.Builder files = LongStream.builder();
         for (DataFile file : state.filesAt(state.instant()).toList()) {
-            if (!state.tail().commits().containsKey(file.addedAt())) {
+            if (state.tail().isPastOwnCommit(file)) {
                 if (coverage.debt().contains(file.id()) || lags(state.tail(), file)) {
                     return OptionalLong.empty();
                 }
@@ -63,9 +73,10 @@ public final class DuplicateSearch {
         return ranges.isEmpty() || found >= DuplicateKeys.MAX_COUNTED ? OptionalLong.of(found) : OptionalLong.empty();
     }
 
-    /** Whether its vector may lack rows that the settled commits have superseded. */
+    /** Whether the log may lack rows of it that the settled commits have superseded. */
     private static boolean lags(Tail tail, DataFile file) {
-        return !tail.between(file.settledThrough(), tail.settledThrough()).isEmpty();
+        return !tail.between(tail.log().settledThrough(file), tail.log().through())
+                .isEmpty();
     }
 
     private long countIn(List<EntryRange> some, TableState state, long[] files, @Nullable Surveyors workers) {
@@ -79,12 +90,33 @@ public final class DuplicateSearch {
                     .toList();
         }
         DuplicateKeys duplicates = new DuplicateKeys(readers, index.spec().columns());
-        duplicates.check(
-                state,
-                files,
-                sharing,
-                placed -> !readers.vector(Objects.requireNonNull(state.file(files[(int) Address.fileId(placed)])))
-                        .kills(Address.position(placed), state.instant()));
+        Liveness liveness = new Liveness(
+                readers,
+                state.schema().keyColumns(),
+                new LoggedDeaths(
+                        List.copyOf(state.tail().log().runs().values()),
+                        state.tail().log().through()));
+        Set<Long> live = new HashSet<>();
+        Map<Long, List<Long>> byFile = sharing.stream()
+                .flatMapToLong(Arrays::stream)
+                .sorted()
+                .boxed()
+                .collect(Collectors.groupingBy(Address::fileId, TreeMap::new, Collectors.toList()));
+        readers.scheduler()
+                .map(List.copyOf(byFile.entrySet()), PARALLEL_FILES, ofFile -> {
+                    DataFile file = Objects.requireNonNull(
+                            state.file(files[ofFile.getKey().intValue()]));
+                    FileCheck check = liveness.decide(
+                            file,
+                            ofFile.getValue().stream()
+                                    .mapToInt(Address::position)
+                                    .toArray());
+                    return ofFile.getValue().stream()
+                            .filter(placed -> !check.kills(Address.position(placed)))
+                            .toList();
+                })
+                .forEach(live::addAll);
+        duplicates.check(state, files, sharing, live::contains);
         return duplicates.count();
     }
 

@@ -1,11 +1,10 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.liveness.BulkTail;
 import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
@@ -14,17 +13,16 @@ import java.util.List;
 /**
  * Fingerprints the indexed columns of some files, and finds their dead rows.
  *
- * @param tail the unsettled keys up to the instant
+ * @param log the files are settled through its instant, which is the one that is verified
  */
-record FileSurvey(
-        List<Column> columns, List<Column> keyColumns, List<DataFile> files, List<KeyGroup> tail, long instant)
+record FileSurvey(List<Column> columns, List<Column> keyColumns, List<DataFile> files, LoggedDeaths log)
         implements Survey<FileSurvey.Found> {
     /** @param dead the positions in each file */
     record Found(Fingerprints fingerprints, List<int[]> dead) {}
 
     @Override
     public Found take(Readers readers) {
-        return BulkTail.apply(readers, keyColumns, tail, liveness -> take(readers, liveness));
+        return take(readers, new Liveness(readers, keyColumns, log));
     }
 
     Found take(Readers readers, Liveness liveness) {
@@ -34,7 +32,7 @@ record FileSurvey(
         for (int i = 0; i < files.size(); i++) {
             int file = i;
             readers.scheduler().betweenSteps();
-            dead.add(vectors.get(i).deadAt(instant).toArray());
+            dead.add(vectors.get(i).deadAt(log.through()).toArray());
             readers.forEachKey(
                     files.get(i),
                     columns,

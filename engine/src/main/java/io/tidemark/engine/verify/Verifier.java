@@ -2,10 +2,11 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.run.Run;
-import io.tidemark.format.tail.KeyGroup;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
 import io.tidemark.timeline.state.Index;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +68,7 @@ public final class Verifier {
     }
 
     private void readData() {
-        List<KeyGroup> tail = view.state().tail().keysBetween(0, view.instant());
+        DeathLog log = view.state().tail().log();
         Liveness own = view.liveness()
                 .forRows(
                         hasWorkers()
@@ -76,10 +77,21 @@ public final class Verifier {
         List<FileSurvey> surveys = files.stream()
                 .gather(Gatherers.windowFixed(FILES_PER_GROUP))
                 .map(group -> new FileSurvey(
-                        index.spec().columns(), view.state().schema().keyColumns(), group, tail, view.instant()))
+                        index.spec().columns(),
+                        view.state().schema().keyColumns(),
+                        group,
+                        LoggedDeaths.of(log, group).upTo(view.instant())))
                 .toList();
-        List<FileSurvey> left =
-                takeWhileAlone(surveys, survey -> tally(survey.files(), survey.take(view.readers(), own)));
+        Consumer<FileSurvey> takeHere = survey -> tally(survey.files(), survey.take(view.readers(), own));
+        // Only this server has the tail.
+        List<FileSurvey> settled = leftBy(surveys, PARALLELISM, survey -> {
+            boolean unsettled = survey.files().stream().anyMatch(own::unsettled);
+            if (unsettled) {
+                takeHere.accept(survey);
+            }
+            return unsettled;
+        });
+        List<FileSurvey> left = takeWhileAlone(settled, takeHere);
         if (workers != null) {
             view.readers().scheduler().map(left, atOnce(workers), survey -> {
                 tally(survey.files(), workers.take(survey));

@@ -6,12 +6,16 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.compaction.Compactor;
-import io.tidemark.engine.settling.Settler;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.engine.verify.Survey;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.engine.verify.TakeSurvey;
 import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -27,7 +31,11 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.tail.KeySetBuilder;
-import io.tidemark.format.tail.Scratch;
+import io.tidemark.format.tail.KeySetReader;
+import io.tidemark.format.tail.PartKeys;
+import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.BackfillDivided;
@@ -35,6 +43,7 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DeathsLogged;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.PinEnded;
@@ -43,18 +52,19 @@ import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentCut;
-import io.tidemark.timeline.change.Settled;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,7 +88,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                     new ColumnDefinition("postcode", "string", false),
                     new ColumnDefinition("version", "long", false)),
             List.of("id"));
-    final TableReader reader = new TableReader(context, this, Scratch.IN_HEAP);
+    final TableReader reader = new TableReader(context, this);
 
     boolean hasWorkers;
     final AtomicInteger looksBeforeWorkersCome = new AtomicInteger();
@@ -175,26 +185,71 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new Committed(claim(), List.of(part), false));
     }
 
+    /** Logs a death in doubt for every row and every later part, as if each had a key with the row's hash. */
     void settle() {
-        long pin = apply(new PinTaken(Pin.Kind.SETTLE));
-        List<DataFile> files = state.retainedFiles().toList();
-        apply(new VectorsGrown(
-                pin,
-                pin,
-                files.stream().map(DataFile::id).toList(),
-                new Settler(context)
-                        .settle(schema, state.tail().keysBetween(0, pin), files, Map.of(), this::newLocation)));
-        apply(new Settled(pin, pin));
+        long pin = apply(new PinTaken(Pin.Kind.LOG));
+        KeySetReader keySets = Readers.of(context).keySets();
+        DeathWriter deaths = new DeathWriter(store, this::newLocation);
+        for (PartKeys part : state.tail().keysBetween(0, pin)) {
+            List<DataFile> older = state.retainedFiles()
+                    .filter(file -> file.compareWith(part) <= 0
+                            || !state.tail().commits().containsKey(file.addedAt()))
+                    .filter(file -> state.tail().log().settledThrough(file) < part.instant())
+                    .toList();
+            Map<KeyDigest, List<Integer>> writes = new HashMap<>();
+            keySets.forEachKey(
+                    part.keys(),
+                    0,
+                    part.keys().count(),
+                    (position, bytes, start, end) -> writes.computeIfAbsent(
+                                    KeyDigest.of(bytes, start, end), _ -> new ArrayList<>())
+                            .add(position));
+            KeyDigest anyKey = writes.keySet().iterator().next();
+            for (DataFile file : older) {
+                boolean own = file.compareWith(part) == 0;
+                Readers.of(context).forEachKey(file, schema.keyColumns(), (position, bytes, start, end) -> {
+                    KeyDigest key = KeyDigest.of(bytes, start, end);
+                    KeyDigest killer = writes.containsKey(key) ? key : anyKey;
+                    if (!own || writes.get(killer).getLast() > position) {
+                        deaths.add(Address.of(file.id(), position), part.instant(), killer);
+                    }
+                });
+            }
+        }
+        apply(new DeathsLogged(pin, pin, List.of(), deaths.finish()));
         apply(new PinEnded(pin));
+    }
+
+    /** Folds the deaths of these settled files, and returns them with their vectors. */
+    private List<DataFile> fold(List<DataFile> files) {
+        long pin = apply(new PinTaken(Pin.Kind.SETTLE));
+        DeathLog log = state.tail().log();
+        List<DeletionVector> vectors =
+                new Liveness(Readers.of(context), schema.keyColumns(), LoggedDeaths.of(log, files)).vectors(files);
+        VectorPack pack = new VectorPack(newLocation());
+        Map<Long, VectorRef> grown = new HashMap<>();
+        for (int i = 0; i < files.size(); i++) {
+            if (vectors.get(i).size() > 0) {
+                grown.put(
+                        files.get(i).id(),
+                        new VectorRef(pack.add(vectors.get(i)), vectors.get(i).size()));
+            }
+        }
+        pack.write(store);
+        apply(new VectorsGrown(
+                pin, log.through(), files.stream().map(DataFile::id).toList(), grown));
+        apply(new PinEnded(pin));
+        return files.stream().map(file -> state.file(file.id())).toList();
     }
 
     /** Rewrites the settled files, and lets something else happen between reading them and committing. */
     void compact(Runnable meanwhile) {
         long pin = apply(new PinTaken(Pin.Kind.COMPACT));
-        long settled = state.tail().settledThrough();
-        List<DataFile> inputs = state.filesAt(pin)
-                .filter(file -> file.settledThrough() == settled)
-                .toList();
+        long settled = state.tail().log().through();
+        List<DataFile> inputs = fold(state.filesAt(pin)
+                .filter(file -> state.tail().log().settledThrough(file) == settled
+                        && state.tail().isPastOwnCommit(file))
+                .toList());
         ParquetSource output =
                 new Compactor(context).rewrite(schema, inputs, newLocation()).orElse(null);
         meanwhile.run();
@@ -203,7 +258,8 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                 inputs.stream().map(DataFile::id).toList(),
                 settled,
                 output,
-                output == null ? Map.of() : entries(output)));
+                output == null ? Map.of() : entries(output),
+                null));
         apply(new PinEnded(pin));
     }
 
@@ -236,6 +292,10 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
             garbage.remove(file.source().location());
             garbage.remove(file.vector() == null ? "" : file.vector().slice().location());
         });
+        state.tail()
+                .log()
+                .shards()
+                .forEach(shard -> garbage.remove(shard.slice().location()));
         state.tail()
                 .commits()
                 .values()

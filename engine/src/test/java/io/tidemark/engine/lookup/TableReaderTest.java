@@ -10,7 +10,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.HandDrivenTable.Batch;
 import io.tidemark.engine.verify.DuplicateKeys;
 import io.tidemark.engine.verify.Verification;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -226,7 +225,7 @@ class TableReaderTest {
         table.upsert(row("e", "A"), row("f", "A"), row("g", "A"), row("h", "A"));
         table.settle();
         List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h");
-        TableReader caching = new TableReader(table.contextWithCache(1 << 20), table, Scratch.IN_HEAP);
+        TableReader caching = new TableReader(table.contextWithCache(1 << 20), table);
 
         long reads = Long.MAX_VALUE;
         // Filters are made in the background.
@@ -270,29 +269,26 @@ class TableReaderTest {
     }
 
     private TableReader withHeadStartsOn(TableState known) {
-        return new TableReader(
-                table.context,
-                new TableSource() {
-                    @Override
-                    public TableState fresh() {
-                        return table.fresh();
-                    }
+        return new TableReader(table.context, new TableSource() {
+            @Override
+            public TableState fresh() {
+                return table.fresh();
+            }
 
-                    @Override
-                    public TableState fresh(Runnable meanwhile) {
-                        meanwhile.run();
-                        return fresh();
-                    }
+            @Override
+            public TableState fresh(Runnable meanwhile) {
+                meanwhile.run();
+                return fresh();
+            }
 
-                    @Override
-                    public TableState known() {
-                        return known;
-                    }
+            @Override
+            public TableState known() {
+                return known;
+            }
 
-                    @Override
-                    public void reportDamagedRun(long indexId, long runId) {}
-                },
-                Scratch.IN_HEAP);
+            @Override
+            public void reportDamagedRun(long indexId, long runId) {}
+        });
     }
 
     @Test

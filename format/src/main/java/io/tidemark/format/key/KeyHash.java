@@ -3,6 +3,8 @@ package io.tidemark.format.key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** The 48-bit hash of an encoded key. It is stored, so it must never change. Equal hashes prove nothing. */
 public final class KeyHash {
@@ -34,6 +36,23 @@ public final class KeyHash {
             }
         }
         return fold(fold(state ^ rest, FIRST_MULTIPLIER), SECOND_MULTIPLIER) >>> (Long.SIZE - BITS);
+    }
+
+    /**
+     * The numbers of the keys whose hash passes a filter. Each probe of that misses the processor's caches, and in a short
+     * loop with no branch the misses overlap.
+     */
+    public static int[] passing(KeyBatch keys, LongPredicate filter) {
+        int[] offsets = keys.offsets();
+        long[] hashes = new long[keys.count()];
+        Arrays.setAll(hashes, i -> of(keys.bytes(), offsets[i], offsets[i + 1]));
+        int[] passed = new int[hashes.length];
+        int count = 0;
+        for (int i = 0; i < hashes.length; i++) {
+            passed[count] = i;
+            count += filter.test(hashes[i]) ? 1 : 0;
+        }
+        return Arrays.copyOf(passed, count);
     }
 
     private static long fold(long value, long multiplier) {

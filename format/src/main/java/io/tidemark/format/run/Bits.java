@@ -57,6 +57,13 @@ final class Bits {
         return start + 1 + (count * width(source, start) + Byte.SIZE - 1) / Byte.SIZE;
     }
 
+    /** One number of a group that begins at {@code start}. */
+    static long get(byte[] source, int start, int index) {
+        int width = source[start];
+        int bit = index * width;
+        return (getLong(source, start + 1 + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1);
+    }
+
     private static int writeGroup(long[] values, int from, int to, byte[] target, int start) {
         long union = 0;
         for (int i = from; i < to; i++) {

@@ -78,16 +78,6 @@ public final class RunReader {
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
     }
 
-    /** As {@link #find} in the hash layout, for {@link KeyHash}es that ascend strictly. */
-    public int findHashes(Run run, long[] hashes, HitConsumer hits) {
-        return visit(
-                Layout.HASH,
-                run,
-                Span.ofHashes(hashes),
-                hits::wants,
-                (block, entry, fileId, position) -> hits.accept(fileId, position));
-    }
-
     /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */
     public int scan(Layout layout, Run run, EntryConsumer entries) {
         return scan(layout, run, Cut.START, null, entries);

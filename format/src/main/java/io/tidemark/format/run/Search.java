@@ -3,13 +3,13 @@ package io.tidemark.format.run;
 import java.util.function.IntPredicate;
 
 /** Binary search over anything that has indexes. */
-final class Search {
+public final class Search {
     private static final int STRIDE = 8;
 
     private Search() {}
 
     /** The first index that passes a test which all later ones pass too, or {@code to}. */
-    static int first(int from, int to, IntPredicate test) {
+    public static int first(int from, int to, IntPredicate test) {
         int low = from;
         int high = to;
         while (low < high) {

@@ -3,7 +3,6 @@ package io.tidemark.format.run;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,21 +41,6 @@ record Span(Cut from, @Nullable Cut to) {
                     "Cannot look up a range in a hash index: it finds whole values only. Use a sorted index.");
         }
         return ofHash(KeyHash.of(range.from(), 0, range.from().length));
-    }
-
-    /** A view, so that millions of hashes need no object each. They must ascend strictly. */
-    static List<Span> ofHashes(long[] hashes) {
-        return new AbstractList<>() {
-            @Override
-            public Span get(int index) {
-                return ofHash(hashes[index]);
-            }
-
-            @Override
-            public int size() {
-                return hashes.length;
-            }
-        };
     }
 
     private static Span ofHash(long hash) {

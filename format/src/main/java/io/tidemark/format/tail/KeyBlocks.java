@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A key set's directory, and perhaps its blocks. Offsets count from the start of the directory. */
@@ -58,15 +57,13 @@ final class KeyBlocks {
     }
 
     /** Needs all the blocks. */
-    void forEachBlock(Consumer<KeyBatch> consumer) {
-        for (int block = 0; block < starts.length - 1; block++) {
-            consumer.accept(open(block, Objects.requireNonNull(all), 0));
-        }
+    byte[] all() {
+        return Objects.requireNonNull(all);
     }
 
     /** The keys at positions that never descend. Needs all the blocks. */
     List<byte[]> keys(int[] positions) {
-        return keys(positions, Objects.requireNonNull(all), 0);
+        return keys(positions, all(), 0);
     }
 
     /** The same from bytes that were read at offset {@code from}, and hold those positions' blocks. */
@@ -83,7 +80,7 @@ final class KeyBlocks {
         return found;
     }
 
-    private KeyBatch open(int block, byte[] bytes, long from) {
+    KeyBatch open(int block, byte[] bytes, long from) {
         int keys = Math.min(KeySetFormat.KEYS_PER_BLOCK, count - block * KeySetFormat.KEYS_PER_BLOCK);
         return KeySetFormat.openBlock(sealed(block, bytes, from), keys, location);
     }

@@ -4,27 +4,24 @@ import static io.tidemark.format.tail.KeyBlocks.blockOf;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.HashList;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.run.Search;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the hashes of key sets, and the real keys at chosen positions. */
-public final class KeySetReader implements KeySource {
-    private static final Logger LOG = LoggerFactory.getLogger(KeySetReader.class);
+public final class KeySetReader {
+
     /** Blocks this close are read in one request. */
     private static final long MAX_GAP_BYTES = 256 << 10;
 
@@ -52,19 +49,7 @@ public final class KeySetReader implements KeySource {
                 keys.slice().location());
     }
 
-    /** The same for each part of a group. */
-    public List<long[]> hashes(KeyGroup group, Scheduler scheduler) {
-        List<PartKeys> parts = group.parts();
-        return fromPackOrParts(
-                group.pack(),
-                parts,
-                pack -> KeyPack.readHashes(pack, parts, store),
-                KeySetReader::hashes,
-                this::hashes,
-                scheduler);
-    }
-
-    @Override
+    /** For each part, the keys at positions that never descend. */
     public Map<PartKeys, List<byte[]>> keys(Map<PartKeys, int[]> positions, Scheduler scheduler) {
         return scheduler
                 .map(
@@ -99,41 +84,24 @@ public final class KeySetReader implements KeySource {
         return found;
     }
 
-    /** All the blocks of a group's parts, from one index up to another. */
-    List<KeyBlocks> blocks(KeyGroup group, int from, int to, Scheduler scheduler) {
-        return fromPackOrParts(
-                group.pack(),
-                group.parts().subList(from, to),
-                pack -> KeyPack.readKeys(pack, group.parts(), from, to, store),
-                KeyBlocks::new,
-                keys -> blocks(keys, true),
-                scheduler);
-    }
-
-    private interface Decoder<T> {
-        T decode(KeysRef keys, byte[] section, String location);
-    }
-
-    private static <T> List<T> fromPackOrParts(
-            @Nullable String pack,
-            List<PartKeys> parts,
-            Function<String, List<byte[]>> readSections,
-            Decoder<T> decoder,
-            Function<KeysRef, T> readOriginal,
-            Scheduler scheduler) {
-        if (pack != null) {
-            try {
-                List<byte[]> sections = readSections.apply(pack);
-                return IntStream.range(0, parts.size())
-                        .mapToObj(i -> decoder.decode(parts.get(i).keys(), sections.get(i), pack))
-                        .toList();
-            } catch (MissingObjectException gone) {
-                LOG.debug("Cleanup has most likely taken a pack since this reader's state", gone);
-            } catch (DamagedObjectException damage) {
-                LOG.warn("Reading the commits' own keys in place of their pack. {}", damage.getMessage());
+    /** Gives the keys from one position up to another, in bounded memory and past the cache. */
+    public void forEachKey(KeysRef keys, int from, int to, KeyVisitor visitor) {
+        KeyBlocks blocks = blocks(keys, keys.slice().length() <= MAX_BYTES_TO_KEEP);
+        int endBlock = blockOf(to - 1) + 1;
+        for (int first = blockOf(from), end; first < endBlock; first = end) {
+            long start = blocks.start(first);
+            end = Search.first(first + 1, endBlock, next -> blocks.start(next + 1) - start > MAX_READ_BYTES);
+            byte[] bytes = blocks.whole()
+                    ? blocks.all()
+                    : read(keys, KeySetFormat.hashesLength(keys.count()) + start, blocks.start(end) - start);
+            for (int block = first; block < end; block++) {
+                KeyBatch batch = blocks.open(block, bytes, blocks.whole() ? 0 : start);
+                int before = block * KeySetFormat.KEYS_PER_BLOCK;
+                for (int i = Math.max(0, from - before); i < Math.min(batch.count(), to - before); i++) {
+                    visitor.visit(before + i, batch.bytes(), batch.offsets()[i], batch.offsets()[i + 1]);
+                }
             }
         }
-        return scheduler.map(parts, PARALLEL_READS, part -> readOriginal.apply(part.keys()));
     }
 
     private static boolean joins(KeyBlocks blocks, int block, long from, long to) {

@@ -5,18 +5,16 @@ import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's tail of one table. It reads each commit once, merges segments so that a probe visits about as many as
- * the logarithm of the commits, spills the largest when the heap has its fill, and lets go of what has been settled.
+ * the logarithm of the commits, and lets go of what has been settled.
  */
 public final class RollingTail {
     /** Settled writes stay this long, for readers that took their table state just before the settling. */
@@ -29,7 +27,7 @@ public final class RollingTail {
 
     /** The keys of the commits in {@code (after, through]}, in write order. */
     public interface Commits {
-        List<KeyGroup> between(long after, long through);
+        List<PartKeys> between(long after, long through);
     }
 
     private record Held(TailIndex tail, long after, long through) {}
@@ -39,15 +37,14 @@ public final class RollingTail {
     private record Extension(CompletableFuture<?> done, long startNanos, boolean cold) {}
 
     private final TailLoader loader;
-    private final TailBudget budget;
+
     private final Scheduler scheduler;
     private final AtomicReference<Held> held = new AtomicReference<>(new Held(TailIndex.EMPTY, -1, -1));
     private final AtomicReference<@Nullable Extension> extending = new AtomicReference<>();
     private final AtomicBoolean merging = new AtomicBoolean();
     private volatile Floor floor = new Floor(-1, 0);
 
-    public RollingTail(TailLoader loader, TailBudget budget, Scheduler scheduler) {
-        this.budget = budget;
+    public RollingTail(TailLoader loader, Scheduler scheduler) {
         this.loader = loader;
         this.scheduler = scheduler;
     }
@@ -66,7 +63,7 @@ public final class RollingTail {
             if (now.after() > settled) {
                 return null;
             }
-            if (now.through() >= through && !now.tail().lost()) {
+            if (now.through() >= through) {
                 return now.tail();
             }
             Extension mine = new Extension(new CompletableFuture<>(), scheduler.nanoTime(), now.through() <= settled);
@@ -111,15 +108,12 @@ public final class RollingTail {
 
     private void extend(long settled, long through, Commits commits) {
         Held before = held();
-        long had = before.tail().lost() ? -1 : before.through();
+        long had = before.through();
         if (had >= through) {
             return;
         }
-        List<KeyGroup> groups = commits.between(Math.max(had, settled), through);
-        AtomicLong built = new AtomicLong();
-        List<TailSegment> added = loader.segments(
-                groups,
-                segment -> budget.shouldSpill(built.addAndGet(segment.size())) ? budget.spill(segment) : segment);
+        List<TailSegment> added =
+                loader.load(commits.between(Math.max(had, settled), through)).segments();
         held.updateAndGet(now -> {
             List<TailSegment> segments =
                     new ArrayList<>(had < settled ? List.of() : now.tail().segments());
@@ -158,35 +152,19 @@ public final class RollingTail {
     private void mergeAll(boolean inBackground) {
         boolean handedOver = false;
         try {
-            for (List<TailSegment> next = nextToReplace(); !next.isEmpty(); next = nextToReplace()) {
+            for (List<TailSegment> next = nextPair(); !next.isEmpty(); next = nextPair()) {
                 if (!inBackground && next.stream().mapToInt(TailSegment::size).sum() > MAX_KEYS_TO_MERGE_INLINE) {
                     scheduler.start(() -> mergeAll(true));
                     handedOver = true;
                     return;
                 }
-                replace(
-                        next,
-                        next.size() == 1
-                                ? budget.spill(next.get(0))
-                                : next.get(0).merge(next.get(1)));
+                replace(next, next.get(0).merge(next.get(1)));
             }
         } finally {
             if (!handedOver) {
                 merging.set(false);
             }
         }
-    }
-
-    /** Two segments to merge, or else one to spill, or nothing. */
-    private List<TailSegment> nextToReplace() {
-        List<TailSegment> pair = nextPair();
-        List<TailSegment> inHeap =
-                current().segments().stream().filter(TailSegment::inHeap).toList();
-        return pair.isEmpty()
-                        && budget.shouldSpill(
-                                inHeap.stream().mapToLong(TailSegment::size).sum())
-                ? List.of(Collections.max(inHeap, Comparator.comparingInt(TailSegment::size)))
-                : pair;
     }
 
     /**
@@ -200,10 +178,7 @@ public final class RollingTail {
         for (int i = 0; i + 1 < segments.size(); i++) {
             int earlier = segments.get(i).size();
             int later = segments.get(i + 1).size();
-            if (earlier < 2 * later
-                    && earlier + later < bestKeys
-                    && segments.get(i).inHeap()
-                    && segments.get(i + 1).inHeap()) {
+            if (earlier < 2 * later && earlier + later < bestKeys) {
                 best = segments.subList(i, i + 2);
                 bestKeys = earlier + later;
             }

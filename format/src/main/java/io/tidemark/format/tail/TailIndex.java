@@ -3,7 +3,6 @@ package io.tidemark.format.tail;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.sort.Strides;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +28,6 @@ public final class TailIndex {
         HashFilter all = TailSegment.newFilter(keys());
         segments.forEach(segment -> segment.forEachHash(strides, all::add));
         return new TailIndex(segments, all);
-    }
-
-    /** A filter of a byte a key, which passes every hash that has several writes here, and few others. */
-    public LongPredicate repeats(Strides strides) {
-        HashFilter seen = TailSegment.newFilter(keys());
-        HashFilter again = TailSegment.newFilter(keys() / 2);
-        segments.forEach(
-                segment -> segment.forEachHash(strides, hash -> (seen.mayContain(hash) ? again : seen).add(hash)));
-        return hash -> again.mayContain(TailSegment.keptBits(hash));
     }
 
     public boolean mayContain(long hash) {
@@ -78,10 +68,6 @@ public final class TailIndex {
     public long memoryBytes() {
         return segments.stream().mapToLong(TailSegment::memoryBytes).sum()
                 + (filter == null ? 0 : filter.memoryBytes());
-    }
-
-    boolean lost() {
-        return segments.stream().anyMatch(TailSegment::lost);
     }
 
     List<TailSegment> segments() {

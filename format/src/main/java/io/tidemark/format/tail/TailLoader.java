@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 
 /** Builds a {@link TailIndex} from the hashes in commits' key sets. */
 public final class TailLoader {
@@ -17,15 +16,9 @@ public final class TailLoader {
 
     private static final int PARALLEL_SEGMENTS = 4;
     private static final int PARALLEL_READS = 96;
+
     /** Only this many of a load's last key sets can be fresh. */
     private static final int MOST_FRESH = 256;
-
-    /** One read, and for each of its parts the keys that go into a segment. */
-    private record Read(KeyGroup group, List<TailSegment.Span> spans) {
-        int keys() {
-            return spans.stream().mapToInt(TailSegment.Span::count).sum();
-        }
-    }
 
     private final KeySetReader keySets;
     private final FreshHashes fresh;
@@ -40,9 +33,7 @@ public final class TailLoader {
         this.keySets = keySets;
         this.fresh = fresh;
         this.scheduler = scheduler;
-        this.expected = new ExpectedHashes(
-                keys -> Objects.requireNonNullElseGet(copies(List.of(keys)).get(keys), () -> keySets.hashes(keys)),
-                scheduler);
+        this.expected = new ExpectedHashes(keys -> hashes(keys, copies(List.of(keys))), scheduler);
     }
 
     /** Begins to read a key set that is likely to be loaded next. */
@@ -50,22 +41,17 @@ public final class TailLoader {
         expected.expect(keys);
     }
 
-    /** Groups must be in write order. */
-    public TailIndex load(List<KeyGroup> groups) {
-        return new TailIndex(segments(groups, segment -> segment), null);
-    }
-
-    /** Each segment passes through {@code place} as soon as it is built. */
-    List<TailSegment> segments(List<KeyGroup> groups, UnaryOperator<TailSegment> place) {
-        List<List<Read>> segments = divide(groups);
-        Map<KeysRef, long[]> copies = copies(groups.stream()
-                .skip(Math.max(0, groups.size() - MOST_FRESH))
-                .filter(group -> group.pack() == null)
-                .map(group -> group.first().keys())
+    /** Parts must be in write order. */
+    public TailIndex load(List<PartKeys> parts) {
+        List<List<TailSegment.Span>> segments = divide(parts);
+        Map<KeysRef, long[]> copies = copies(parts.stream()
+                .skip(Math.max(0, parts.size() - MOST_FRESH))
+                .map(PartKeys::keys)
                 .filter(keys -> !expected.has(keys))
                 .toList());
         int readsPerSegment = PARALLEL_READS / Math.max(1, Math.min(PARALLEL_SEGMENTS, segments.size()));
-        return scheduler.map(segments, PARALLEL_SEGMENTS, reads -> place.apply(build(reads, copies, readsPerSegment)));
+        return new TailIndex(
+                scheduler.map(segments, PARALLEL_SEGMENTS, spans -> build(spans, copies, readsPerSegment)), null);
     }
 
     private Map<KeysRef, long[]> copies(List<KeysRef> wanted) {
@@ -82,58 +68,35 @@ public final class TailLoader {
         return found;
     }
 
-    private TailSegment build(List<Read> reads, Map<KeysRef, long[]> copies, int parallelism) {
-        return TailSegment.of(
-                reads.stream().flatMap(read -> read.spans().stream()).toList(),
-                scheduler.map(reads, parallelism, read -> hashes(read.group(), copies)).stream()
-                        .flatMap(List::stream)
-                        .toList(),
-                new Strides(scheduler::giveWay));
+    private TailSegment build(List<TailSegment.Span> spans, Map<KeysRef, long[]> copies, int parallelism) {
+        List<long[]> hashes = scheduler.map(
+                spans,
+                parallelism,
+                span -> expected.take(span.part().keys())
+                        .map(scheduler::await)
+                        .orElseGet(() -> hashes(span.part().keys(), copies)));
+        return TailSegment.of(spans, hashes, new Strides(scheduler::giveWay));
     }
 
-    private List<long[]> hashes(KeyGroup group, Map<KeysRef, long[]> copies) {
-        long[] copy = copies.get(group.first().keys());
-        if (copy != null) {
-            return List.of(copy);
-        }
-        return expected.take(group.first().keys())
-                .filter(read -> group.parts().size() == 1)
-                .map(read -> List.of(scheduler.await(read)))
-                .orElseGet(() -> keySets.hashes(group, scheduler));
+    private long[] hashes(KeysRef keys, Map<KeysRef, long[]> copies) {
+        return Objects.requireNonNullElseGet(copies.get(keys), () -> keySets.hashes(keys));
     }
 
-    private static List<List<Read>> divide(List<KeyGroup> groups) {
-        List<List<Read>> segments = new ArrayList<>();
+    /** A single part may need several segments. */
+    private static List<List<TailSegment.Span>> divide(List<PartKeys> parts) {
+        List<List<TailSegment.Span>> segments = new ArrayList<>();
         int room = 0;
-        for (KeyGroup group : groups) {
-            for (Read read : reads(group)) {
-                if (read.keys() > room) {
+        for (PartKeys part : parts) {
+            for (int start = 0; start < part.keys().count(); start += TailSegment.MAX_KEYS) {
+                int count = Math.min(TailSegment.MAX_KEYS, part.keys().count() - start);
+                if (count > room) {
                     segments.add(new ArrayList<>());
                     room = TailSegment.MAX_KEYS;
                 }
-                segments.get(segments.size() - 1).add(read);
-                room -= read.keys();
+                segments.get(segments.size() - 1).add(new TailSegment.Span(part, start, count));
+                room -= count;
             }
         }
         return segments;
-    }
-
-    /** A pack fits one segment, but a single part may need several. */
-    private static List<Read> reads(KeyGroup group) {
-        if (group.pack() != null) {
-            return List.of(new Read(
-                    group,
-                    group.parts().stream()
-                            .map(part ->
-                                    new TailSegment.Span(part, 0, part.keys().count()))
-                            .toList()));
-        }
-        List<Read> reads = new ArrayList<>();
-        int keys = group.first().keys().count();
-        for (int start = 0; start < keys; start += TailSegment.MAX_KEYS) {
-            int count = Math.min(TailSegment.MAX_KEYS, keys - start);
-            reads.add(new Read(group, List.of(new TailSegment.Span(group.first(), start, count))));
-        }
-        return reads;
     }
 }

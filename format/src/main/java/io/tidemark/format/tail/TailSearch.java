@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class TailSearch {
     private final TailIndex tail;
     private final WriteOrder through;
-    private final KeySource keys;
+    private final KeySetReader keys;
     private final Scheduler scheduler;
 
-    public TailSearch(TailIndex tail, long through, KeySource keys, Scheduler scheduler) {
+    public TailSearch(TailIndex tail, long through, KeySetReader keys, Scheduler scheduler) {
         this.tail = tail;
         this.through = WriteOrder.endOf(through);
         this.keys = keys;

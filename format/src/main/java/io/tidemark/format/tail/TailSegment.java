@@ -4,7 +4,6 @@ import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
 import io.tidemark.format.sort.Strides;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +61,7 @@ final class TailSegment {
             }
         }
         new RecordSort(strides).sort(entries, 0, entries.length, ORDINAL_BITS);
-        return new TailSegment(spans, new HeapEntries(entries));
+        return new TailSegment(spans, new SortedEntries(entries));
     }
 
     /** Joins this segment with the one that follows it. */
@@ -76,19 +75,7 @@ final class TailSegment {
         }
         List<Span> allSpans = new ArrayList<>(spans);
         allSpans.addAll(later.spans);
-        return new TailSegment(allSpans, new HeapEntries(merged));
-    }
-
-    TailSegment spilledTo(Scratch scratch) throws IOException {
-        return new TailSegment(spans, new SpilledEntries(entries.toArray(), scratch));
-    }
-
-    boolean inHeap() {
-        return entries instanceof HeapEntries;
-    }
-
-    boolean lost() {
-        return entries instanceof SpilledEntries spilled && spilled.lost();
+        return new TailSegment(allSpans, new SortedEntries(merged));
     }
 
     int size() {

@@ -2,6 +2,7 @@ package io.tidemark.format.vector;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.format.sort.StableOrder;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -47,6 +48,11 @@ public final class DeletionVector {
         return positions.length;
     }
 
+    /** 0 if there is none. */
+    public long firstInstant() {
+        return Arrays.stream(instants).min().orElse(0);
+    }
+
     public long memoryBytes() {
         return (long) positions.length * (Integer.BYTES + Long.BYTES);
     }
@@ -86,13 +92,13 @@ public final class DeletionVector {
     }
 
     public byte[] encode() {
-        long base = Arrays.stream(instants).min().orElse(0);
+        long base = firstInstant();
         ByteArrayOutputStream body = new ByteArrayOutputStream();
-        writeVarint(body, size());
-        writeVarint(body, base);
+        Varints.write(body, size());
+        Varints.write(body, base);
         for (int i = 0; i < positions.length; i++) {
-            writeVarint(body, i == 0 ? positions[0] : positions[i] - positions[i - 1] - 1);
-            writeVarint(body, instants[i] - base);
+            Varints.write(body, i == 0 ? positions[0] : positions[i] - positions[i - 1] - 1);
+            Varints.write(body, instants[i] - base);
         }
         return ENVELOPE.seal(body.toByteArray());
     }
@@ -100,13 +106,13 @@ public final class DeletionVector {
     public static DeletionVector decode(byte[] sealed, String location) {
         ByteBuffer body = ENVELOPE.open(sealed, location);
         try {
-            int count = (int) Objects.checkIndex(readVarint(body), body.remaining());
-            long base = readVarint(body);
+            int count = (int) Objects.checkIndex(Varints.read(body), body.remaining());
+            long base = Varints.read(body);
             int[] positions = new int[count];
             long[] instants = new long[count];
             for (int i = 0; i < count; i++) {
-                positions[i] = Math.toIntExact(readVarint(body) + (i == 0 ? 0 : positions[i - 1] + 1L));
-                instants[i] = base + readVarint(body);
+                positions[i] = Math.toIntExact(Varints.read(body) + (i == 0 ? 0 : positions[i - 1] + 1L));
+                instants[i] = base + Varints.read(body);
             }
             return of(positions, instants);
         } catch (RuntimeException e) {
@@ -114,22 +120,47 @@ public final class DeletionVector {
         }
     }
 
-    private static void writeVarint(ByteArrayOutputStream out, long value) {
-        long rest = value;
-        for (; rest >= 0x80; rest >>>= 7) {
-            out.write((int) rest | 0x80);
-        }
-        out.write((int) rest);
-    }
+    /** Gathers deaths in any order. A row keeps its earliest. */
+    public static final class Builder {
+        private int[] positions = {};
+        private long[] instants = {};
+        private int size;
 
-    private static long readVarint(ByteBuffer in) {
-        long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = in.get();
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                return value;
+        public void add(int position, long instant) {
+            if (size == positions.length) {
+                positions = Arrays.copyOf(positions, 2 * size + 4);
+                instants = Arrays.copyOf(instants, positions.length);
             }
+            positions[size] = position;
+            instants[size++] = instant;
+        }
+
+        /** Adds a file's deaths for a copy of it that lacks some rows and begins at {@code start}. */
+        public void addMoved(DeletionVector dead, DeletionVector leftOut, int start) {
+            for (int i = 0; i < dead.size(); i++) {
+                int found = Arrays.binarySearch(leftOut.positions, dead.positions[i]);
+                if (found < 0) {
+                    add(start + dead.positions[i] + found + 1, dead.instants[i]);
+                }
+            }
+        }
+
+        public DeletionVector build() {
+            if (size == 0) {
+                return EMPTY;
+            }
+            int[] keptPositions = new int[size];
+            long[] keptInstants = new long[size];
+            int count = 0;
+            for (int death : StableOrder.of(size, i -> positions[i])) {
+                if (count > 0 && keptPositions[count - 1] == positions[death]) {
+                    keptInstants[count - 1] = Math.min(keptInstants[count - 1], instants[death]);
+                } else {
+                    keptPositions[count] = positions[death];
+                    keptInstants[count++] = instants[death];
+                }
+            }
+            return new DeletionVector(Arrays.copyOf(keptPositions, count), Arrays.copyOf(keptInstants, count));
         }
     }
 }

@@ -15,11 +15,9 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,11 +25,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,11 +49,10 @@ class TailSearchTest {
         scheduler.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1_000, 1_000_000})
-    void aRollingTailFindsTheSameWritesAsAModel(long heapKeys) {
+    @Test
+    void aRollingTailFindsTheSameWritesAsAModel() {
         Random random = new Random(1);
-        RollingTail rolling = rolling(heapKeys, Scratch.IN_HEAP);
+        RollingTail rolling = new RollingTail(loader, scheduler);
         for (long instant = 1; instant <= 200; instant++) {
             for (int part = 0; part < 1 + instant % 2; part++) {
                 write(
@@ -95,27 +93,9 @@ class TailSearchTest {
     }
 
     @Test
-    void aSpilledTailLeavesTheHeapAndIsReadAgainIfTheDiskChangesIt() {
-        write(1, 0, IntStream.range(0, 5_000).mapToObj(i -> "k" + i).toList());
-        List<byte[]> disk = new ArrayList<>();
-        RollingTail rolling = rolling(100, bytes -> {
-            disk.add(bytes);
-            return Scratch.IN_HEAP.keep(bytes);
-        });
-        TailIndex spilled = rolling.covering(0, 1, this::between);
-        assertThat(spilled.memoryBytes()).isLessThan(1_000);
-        check(spilled, "k7", WriteOrder.endOf(0), 1);
-
-        Arrays.fill(disk.get(0), (byte) 0);
-
-        assertThatThrownBy(() -> check(spilled, "k7", WriteOrder.endOf(0), 1)).hasMessageContaining("Try again");
-        check(rolling.covering(0, 1, this::between), "k7", WriteOrder.endOf(0), 1);
-    }
-
-    @Test
     void aSlowFirstLoadTurnsOthersAwayAndIsNotRepeatedOnceSettlingHasOvertakenIt() {
         LongStream.rangeClosed(1, 3).forEach(instant -> write(instant, 0, List.of("a")));
-        RollingTail rolling = rolling(1_000, Scratch.IN_HEAP);
+        RollingTail rolling = new RollingTail(loader, scheduler);
         CompletableFuture<?> begun = new CompletableFuture<>();
         CompletableFuture<?> mayEnd = new CompletableFuture<>();
         AtomicInteger loads = new AtomicInteger();
@@ -142,22 +122,12 @@ class TailSearchTest {
     }
 
     @Test
-    void aTailStaysInTheHeapIfTheDiskIsFull() {
-        write(1, 0, List.of("a", "b"));
-        RollingTail rolling = rolling(1, bytes -> {
-            throw new IOException("No space left on device");
-        });
-
-        check(rolling.covering(0, 1, this::between), "b", WriteOrder.endOf(0), 1);
-    }
-
-    @Test
     void keysThatOnlyShareAHashDoNotSupersedeEachOther() {
         List<String> pair = collidingKeys();
         write(1, 0, List.of(pair.get(0), pair.get(1)));
         write(2, 0, List.of(pair.get(1), pair.get(1)));
         write(3, 0, List.of(pair.get(0)));
-        TailIndex tail = loader.load(KeyGroup.unpacked(parts));
+        TailIndex tail = loader.load(parts);
         for (String key : pair) {
             for (long after = 0; after <= 3; after++) {
                 for (long through = 1; through <= 3; through++) {
@@ -174,7 +144,7 @@ class TailSearchTest {
             builder.add(new KeyBatch(
                     ByteBuffer.allocate(4).putInt(i % TailSegment.MAX_KEYS).array(), new int[] {0, 4}, 1));
         }
-        TailIndex tail = loader.load(KeyGroup.unpacked(List.of(new PartKeys(1, 0, put("big", builder)))));
+        TailIndex tail = loader.load(List.of(new PartKeys(1, 0, put("big", builder))));
         TailEntry again = tail.first(KeyHash.of(new byte[] {0, 0, 0, 5}), new WriteOrder(1, 0, 5), WriteOrder.endOf(1));
         assertThat(again.position()).isEqualTo(TailSegment.MAX_KEYS + 5);
     }
@@ -198,92 +168,34 @@ class TailSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1 << 30})
-    void aPackAloneGivesTheSameWrites(long budgetBytes) {
-        Random random = new Random(2);
-        for (long instant = 1; instant <= 100; instant++) {
-            write(
-                    instant,
-                    0,
-                    IntStream.range(0, 600).mapToObj(i -> randomKey(random)).toList());
-        }
-        KeyPack.write(parts.subList(1, 99), "pack", store, scheduler);
-        List<KeyGroup> groups = new ArrayList<>(between(0, 1));
-        groups.add(new KeyGroup(parts.subList(1, 99), "pack"));
-        groups.addAll(between(99, 100));
-        store.delete(parts.subList(1, 99).stream()
-                .map(part -> part.keys().slice().location())
-                .toList());
-
-        TailIndex tail = loader.load(groups);
-        PackedKeys packed = new PackedKeys(groups, budgetBytes, keySets, scheduler);
-
-        for (int probe = 0; probe < 300; probe++) {
-            check(tail, packed, randomKey(random), WriteOrder.endOf(random.nextInt(100)), 100);
-        }
-        List<Integer> batches = new ArrayList<>();
-        assertThat(packed.replay(1, 0, keys -> batches.add(keys.count()), scheduler))
-                .isFalse();
-        assertThat(packed.replay(2, 0, keys -> batches.add(keys.count()), scheduler))
-                .isEqualTo(budgetBytes > 0);
-        assertThat(batches).isEqualTo(budgetBytes > 0 ? List.of(256, 256, 88) : List.of());
-    }
-
-    @Test
-    void theCommitsOwnKeysStandInForAPackWithAnyByteChangedOrMissing() {
-        write(1, 0, List.of("a", "b"));
-        write(2, 0, List.of("b", "a", "c"));
-        KeyPack.write(parts, "pack", store, scheduler);
-        byte[] whole = store.get("pack");
-        for (int i = 0; i < whole.length; i++) {
-            byte[] changed = whole.clone();
-            changed[i] ^= 4;
-            store.put("changed-" + i, changed);
-            store.put("cut-" + i, Arrays.copyOf(whole, i));
-            for (String pack : List.of("changed-" + i, "cut-" + i, "missing")) {
-                List<KeyGroup> groups = List.of(new KeyGroup(parts, pack));
-                check(loader.load(groups), new PackedKeys(groups, 0, keySets, scheduler), "a", WriteOrder.endOf(0), 2);
-            }
-        }
-    }
-
-    @Test
-    void theFilterOfRepeatsPassesEveryKeyThatWasWrittenTwiceAndFewOthers() {
-        Random random = new Random(1);
-        for (long instant = 1; instant <= 20; instant++) {
-            write(
-                    instant,
-                    0,
-                    random.ints(500, 0, 20_000).mapToObj(i -> "key-" + i).toList());
-        }
-
-        LongPredicate repeats = loader.load(between(0, 20)).repeats(Strides.UNBROKEN);
-
-        List<String> passed = model.keySet().stream()
-                .filter(key -> repeats.test(KeyHash.of(key.getBytes(UTF_8))))
+    @ValueSource(ints = {1, 600, 400_000})
+    void anyStretchOfAKeySetIsGivenInOrder(int count) {
+        Random random = new Random(count);
+        List<String> keys = Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+                .limit(count)
                 .toList();
-        List<String> repeated =
-                model.keySet().stream().filter(key -> model.get(key).size() > 1).toList();
-        assertThat(passed).containsAll(repeated).hasSizeLessThan(repeated.size() + model.size() / 50);
+        write(1, 0, keys);
+        int from = count / 7;
+        int to = count - count / 9;
+
+        List<String> given = new ArrayList<>();
+        keySets.forEachKey(parts.get(0).keys(), from, to, (position, bytes, start, end) -> {
+            assertThat(position).isEqualTo(from + given.size());
+            given.add(new String(bytes, start, end - start, UTF_8));
+        });
+
+        assertThat(given).isEqualTo(keys.subList(from, to));
     }
 
-    private RollingTail rolling(long heapKeys, Scratch scratch) {
-        return new RollingTail(loader, new TailBudget(heapKeys, scratch, scheduler), scheduler);
-    }
-
-    private List<KeyGroup> between(long after, long through) {
-        return KeyGroup.unpacked(parts.stream()
+    private List<PartKeys> between(long after, long through) {
+        return parts.stream()
                 .filter(part -> part.instant() > after && part.instant() <= through)
-                .toList());
+                .toList();
     }
 
     private void check(TailIndex tail, String text, WriteOrder after, long through) {
-        check(tail, keySets, text, after, through);
-    }
-
-    private void check(TailIndex tail, KeySource keys, String text, WriteOrder after, long through) {
         byte[] key = text.getBytes(UTF_8);
-        TailSearch search = new TailSearch(tail, through, keys, scheduler);
+        TailSearch search = new TailSearch(tail, through, keySets, scheduler);
         List<WriteOrder> expected = model.getOrDefault(text, new TreeSet<>()).tailSet(after, false).stream()
                 .filter(write -> write.instant() <= through)
                 .toList();

@@ -1,16 +1,12 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.PrivateFiles;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -20,8 +16,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's files on the local disk: uploaded Parquet, because its footer comes last, and what the engine spills. */
-public final class Spool implements Scratch, AutoCloseable {
+/** A server's files on the local disk: uploaded Parquet, because its footer comes last. */
+public final class Spool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
     private final Path folder;
@@ -52,25 +48,6 @@ public final class Spool implements Scratch, AutoCloseable {
             }
         } catch (IOException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot hold the upload in " + folder + ": " + e, e);
-        }
-    }
-
-    /** The file loses its name at once, so its space is freed when the JDK closes the unreachable channel. */
-    @Override
-    public Kept keep(byte[] bytes) throws IOException {
-        Path file = Files.createTempFile(PrivateFiles.createFolders(folder), "spill-", "");
-        try {
-            Files.write(file, bytes);
-            FileChannel channel = FileChannel.open(file);
-            return (offset, target) -> {
-                for (ByteBuffer rest = ByteBuffer.wrap(target); rest.hasRemaining(); ) {
-                    if (channel.read(rest, (long) offset + rest.position()) < 0) {
-                        throw new EOFException(file + " is too short");
-                    }
-                }
-            };
-        } finally {
-            Files.deleteIfExists(file);
         }
     }
 

@@ -11,7 +11,6 @@ import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.TableModel;
@@ -53,9 +52,7 @@ final class Auditor implements TableSource {
         this.model = model;
         this.sabotaged = sabotaged;
         this.reader = new TableReader(
-                new NodeContext(scheduler, objects, cache, none, new CompositeMeterRegistry(), Settings.DEFAULT),
-                this,
-                Scratch.IN_HEAP);
+                new NodeContext(scheduler, objects, cache, none, new CompositeMeterRegistry(), Settings.DEFAULT), this);
     }
 
     /** Checks what the record could have changed, at the latest instant or at a random retained one. */

@@ -30,7 +30,12 @@ final class NeededObjects {
         for (TailCommit commit : state.tail().commits().values()) {
             commit.parts().forEach(keys -> needed.add(keys.slice().location()));
         }
-        state.tail().packs().values().forEach(pack -> needed.add(pack.location()));
+        state.tail()
+                .log()
+                .runs()
+                .values()
+                .forEach(run ->
+                        run.shards().forEach(shard -> needed.add(shard.slice().location())));
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

@@ -262,7 +262,7 @@ public final class Oracle implements StoreWatcher {
                     () -> "Instant " + after.instant() + " names " + location + ", which is not in the store");
         }
         paths.note(before, change, after);
-        world.reachIf(!after.tail().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
+        world.reachIf(!after.tail().log().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.run.Shard;
 import io.tidemark.simulation.world.RarePath;
@@ -10,13 +11,14 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.ColumnAdded;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DeathsLogged;
+import io.tidemark.timeline.change.DeathsMerged;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
-import io.tidemark.timeline.change.KeysPacked;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RunDiscarded;
@@ -25,6 +27,7 @@ import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
@@ -43,14 +46,19 @@ final class RecordPaths {
         switch (change) {
             case Fenced _ -> {
                 world.reachIf(before.leader().epoch() > 0, RarePath.TAKEOVER);
-                world.reachIf(before.tail().inRound(), RarePath.TAKEOVER_DURING_SETTLING);
+                world.reachIf(
+                        before.pins().values().stream().anyMatch(pin -> pin.kind() == Pin.Kind.LOG),
+                        RarePath.TAKEOVER_DURING_SETTLING);
                 world.reachIf(
                         backfills(before).anyMatch(index -> index.backfill().rowsSorted() > 0),
                         RarePath.TAKEOVER_DURING_A_BACKFILL);
             }
             case Committed commit -> noteCommit(commit, after);
             case ColumnAdded _ -> world.reach(RarePath.COLUMN_ADDED);
-            case IndexPlanned _ -> world.reachIf(backfills(after).count() > 1, RarePath.SEVERAL_BUILDS_AT_ONCE);
+            case IndexPlanned plan -> {
+                world.reachIf(backfills(after).count() > 1, RarePath.SEVERAL_BUILDS_AT_ONCE);
+                world.reachIf(plan.name().equals(KeyIndexing.NAME), RarePath.KEY_INDEX_UNASKED);
+            }
             case IndexReadied _ -> world.reach(RarePath.INDEX_READY);
             case IndexFailed _ -> world.reach(RarePath.INDEX_ABORTED);
             case IndexDropped _ -> world.reach(RarePath.INDEX_DROPPED);
@@ -71,7 +79,18 @@ final class RecordPaths {
             }
             case RunsMerged _ -> world.reach(RarePath.RUNS_MERGED);
             case RunDiscarded _ -> world.reach(RarePath.RUN_DISCARDED);
-            case KeysPacked _ -> world.reach(RarePath.KEYS_PACKED);
+            case DeathsLogged logged -> {
+                world.reachIf(!logged.shards().isEmpty(), RarePath.DEATHS_LOGGED);
+                world.reachIf(
+                        before.retainedFiles(before.tail().log().fileIds(), Long.MAX_VALUE)
+                                .anyMatch(file -> !before.tail()
+                                        .between(
+                                                file.foldedThrough(),
+                                                before.tail().log().through())
+                                        .isEmpty()),
+                        RarePath.LATE_FILE_SETTLED);
+            }
+            case DeathsMerged _ -> world.reach(RarePath.DEATHS_MERGED);
             case VectorsGrown grown ->
                 grown.vectors().keySet().stream()
                         .map(before::file)
@@ -82,6 +101,7 @@ final class RecordPaths {
                         });
             case Compacted compacted -> {
                 world.reach(RarePath.COMPACTION);
+                world.reachIf(compacted.vector() != null, RarePath.DEATHS_CARRIED);
                 world.reachIf(
                         before.tail().commits().higherKey(compacted.pin()) != null,
                         RarePath.COMMIT_DURING_A_COMPACTION);

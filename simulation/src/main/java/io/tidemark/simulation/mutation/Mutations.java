@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 
 /** Each rule that exactness rests on, and how to take it out.  */
 final class Mutations {
-    /** Lets rounds of settling and compaction overlap, which they never do in the product. */
+    /** Lets rounds of upkeep overlap, which they never do in the product. */
     private static final Edit OVERLAPPING_ROUNDS =
             new Edit("Rounds", "term.awaitCondition(() -> running.compareAndSet(false, true));", "");
 
@@ -69,58 +69,6 @@ final class Mutations {
                     "That is by part order, and then by position",
                     "Take every file for the first part",
                     new Edit("FileCheck", "file.addedAt(), file.part(),", "file.addedAt(), 0,")),
-            new Mutation(
-                    "vector-union",
-                    "Vectors only grow, by union",
-                    "Replace a vector with the round's new deaths",
-                    new Edit(
-                            "Settler",
-                            "new VectorRef(pack.add(united), united.size())",
-                            "new VectorRef(pack.add(superseded.get(id)), superseded.get(id).size())")),
-            new Mutation(
-                            "settle-snapshot",
-                            "A settling round advances only the files in its snapshot",
-                            "Let rounds overlap; advance every file",
-                            new Edit("Tail", "file.id() < settledFileIds &&", ""))
-                    .after(OVERLAPPING_ROUNDS),
-            new Mutation(
-                    "settle-removed",
-                    "That snapshot includes removed but retained files",
-                    "Settle only the latest files",
-                    new Edit("Settling", "snapshot.retainedFiles()", "snapshot.filesAt(snapshot.instant())")),
-            new Mutation(
-                    "settle-task",
-                    "Before its round ends, a task advances only the files that it has read",
-                    "Advance all the round's files with the first task",
-                    new Edit("Settling", "group.stream().map(DataFile::id)", "files.stream().map(DataFile::id)")),
-            new Mutation(
-                    "settle-repeats",
-                    "Settling from a pack checks each row whose hash has a second write",
-                    "Find no such hash",
-                    new Edit("TailIndex", "(seen.mayContain(hash) ? again : seen).add(hash)", "seen.add(hash)")),
-            new Mutation(
-                    "settle-debt",
-                    "Settling reads the key columns of the record-key index's debt",
-                    "Trust the index for those files too",
-                    new Edit(
-                            "SuspectSearch",
-                            "List<Search> searches = new ArrayList<>();",
-                            "List<Search> searches = new ArrayList<>(); index.coverage().debt().forEach(id -> narrowed.put(id, new int[0]));")),
-            new Mutation(
-                    "settle-by-index",
-                    "Settling by the record-key index checks every row that it points to",
-                    "Ignore files with many such rows",
-                    new Edit("SuspectSearch", "&& !suspects.crowded().contains(id)", "")),
-            new Mutation(
-                    "settle-behind",
-                    "A round does not advance a file that it could not read",
-                    "Advance that file too",
-                    new Edit("Tail", "&& !behind.contains(file.id())", "")),
-            new Mutation(
-                    "behind-tail",
-                    "The tail keeps the keys that such a file needs",
-                    "Forget them with the round",
-                    new Edit("Settled", "floor = Math.min(floor, file.settledThrough());", "")),
             new Mutation(
                     "compaction-settled",
                     "Compaction's output is settled only as far as its inputs were",
@@ -211,7 +159,7 @@ final class Mutations {
                             "ended-pin",
                             "Work whose pin has ended cannot commit",
                             "Let a slow job end its pin and leave its tasks running; don't check the pin",
-                            new Edit("Compacted", "settledThrough >= Checks.pin(state, pin).settledThrough()", "true"),
+                            new Edit("Compacted", "Checks.pin(state, pin);", ""),
                             new Edit("VectorsGrown", "Checks.pin(state, pin);", ""),
                             new Edit("FilesCovered", "Checks.pin(state, pin);", ""))
                     .after(
@@ -271,7 +219,8 @@ final class Mutations {
                     "Take the workers' word",
                     new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
 
-    static final List<Mutation> ALL = Stream.of(TIMELINE, TABLES, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL)
+    static final List<Mutation> ALL = Stream.of(
+                    TIMELINE, TABLES, SettlingMutations.ALL, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -54,9 +54,11 @@ public final class RandomRun {
         values.put("segment_rows", dice.among("16", "64", "100000"));
         values.put("small_run_rows", dice.among("2", "16", "64"));
         values.put("pack_parts", dice.among("2", "4", "16", "256"));
+        values.put("settle_millis", dice.among("100", "500", "2000"));
+        values.put("key_index_rows", dice.among("10", "100000"));
         values.put("settle_keys", dice.among("6", "30", "100000"));
-        values.put("settle_rows_per_key", dice.among("1", "1", "1000"));
-        values.put("tail_heap_keys", dice.among("1", "12", "100000"));
+        values.put("settle_rows_per_key", dice.among("1", "1000"));
+        values.put("tail_heap_keys", dice.among("60", "100000", "100000"));
         values.put("file_rows", dice.among("24", "80", "1000"));
         values.put("open_tables", dice.among("1", "8", "8"));
         values.put("idle_millis", "100");

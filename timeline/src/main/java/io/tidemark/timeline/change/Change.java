@@ -23,6 +23,8 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = KeysPacked.class, name = "keys-packed"),
     @JsonSubTypes.Type(value = VectorsGrown.class, name = "vectors-grown"),
     @JsonSubTypes.Type(value = Settled.class, name = "settled"),
+    @JsonSubTypes.Type(value = DeathsLogged.class, name = "deaths-logged"),
+    @JsonSubTypes.Type(value = DeathsMerged.class, name = "deaths-merged"),
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
     @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),

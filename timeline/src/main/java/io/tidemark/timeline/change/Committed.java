@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
@@ -63,10 +64,7 @@ public record Committed(
     @Override
     public void apply(Draft draft) {
         draft.ledger = draft.ledger.plus(claim, draft.instant);
-        if (firstImport) {
-            // Earlier deletes had no row to kill, and lookups take the tail's last write of a key for its latest.
-            draft.tail = draft.tail.settled(draft.tail.settledThrough(), draft.tail.settledFileIds(), draft.instant);
-        }
+
         boolean carriesKeys = draft.header.schema().keyed() && !firstImport;
         if (carriesKeys) {
             draft.tail = draft.tail.plus(new TailCommit(
@@ -94,6 +92,10 @@ public record Committed(
                                 registers && data.outsideStore()),
                         parts.get(i).entries());
             }
+        }
+        if (firstImport) {
+            // Earlier deletes had no row to kill, and lookups take the tail's last write of a key for its latest.
+            draft.tail = draft.tail.with(DeathLog.empty(draft.instant, draft.files.nextId()));
         }
         draft.noteWrite(terms);
         if (terms.writer() != null) {

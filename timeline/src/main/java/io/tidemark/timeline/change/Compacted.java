@@ -5,6 +5,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces files with one that holds their surviving rows.
  *
- * @param settledThrough how far the inputs were settled when they were read; later commits still apply to the output
+ * @param settledThrough the output has every death of its rows up to here in its vector; later commits still apply to it
  * @param output null if no row survived
  */
 public record Compacted(
@@ -20,13 +21,13 @@ public record Compacted(
         List<Long> inputs,
         long settledThrough,
         @Nullable ParquetSource output,
-        Map<Long, List<Shard>> entries)
+        Map<Long, List<Shard>> entries,
+        @Nullable VectorRef vector)
         implements Change {
     @Override
     public Verdict decide(TableState state) {
-        Checks.require(
-                settledThrough >= Checks.pin(state, pin).settledThrough(),
-                "The tail may lack keys that the output needs");
+        Checks.pin(state, pin);
+        Checks.require(settledThrough >= state.tail().log().floor(), "The tail may lack keys that the output needs");
         for (long id : inputs) {
             DataFile input = state.file(id);
             Checks.require(input != null && !input.removed(), "An input of the compaction is no longer in the table");
@@ -42,7 +43,13 @@ public record Compacted(
         if (output != null) {
             draft.addFile(
                     new DataFile(
-                            draft.files.nextId(), output, draft.instant, 0, DataFile.NOT_REMOVED, settledThrough, null),
+                            draft.files.nextId(),
+                            output,
+                            draft.instant,
+                            0,
+                            DataFile.NOT_REMOVED,
+                            settledThrough,
+                            vector == null ? null : vector.sinceAtLatest(draft.timeMillis)),
                     entries);
         }
         draft.noteCompaction();

@@ -18,7 +18,11 @@ import java.util.Objects;
 public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successors) implements Change {
     /** Whether nothing but index entries refers to its rows by position. */
     public static boolean canSucceed(TableState state, DataFile file) {
-        return file.removed() || (file.vector() == null && state.tail().isPastOwnCommit(file));
+        return file.removed()
+                || (file.vector() == null
+                        && file.foldedThrough() >= state.tail().log().floor()
+                        && (file.foldedThrough() >= file.addedAt()
+                                || !state.schema().keyed()));
     }
 
     @Override
@@ -48,7 +52,7 @@ public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successo
                                 draft.instant,
                                 0,
                                 DataFile.NOT_REMOVED,
-                                file.settledThrough(),
+                                file.foldedThrough(),
                                 null,
                                 file.registered()),
                         Map.of());

@@ -1,21 +1,16 @@
 package io.tidemark.timeline.change;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailPack;
 
-/** The keys of consecutive commits now have a copy in one object. Packs never overlap. */
-public record KeysPacked(long pin, TailPack pack) implements Change {
+/** Only in logs of version 0.1.0: a copy of some commits' keys, which is no longer read. */
+@JsonIgnoreProperties("pack")
+public record KeysPacked(long pin) implements Change {
     @Override
     public Verdict decide(TableState state) {
-        Checks.pin(state, pin);
-        return Verdict.recordIf(
-                state.tail().commits().containsKey(pack.first())
-                        && !state.tail().packedIn(pack.first(), pack.last()),
-                state);
+        throw new UnsupportedOperationException("It is only replayed");
     }
 
     @Override
-    public void apply(Draft draft) {
-        draft.tail = draft.tail.plus(pack);
-    }
+    public void apply(Draft draft) {}
 }

@@ -7,16 +7,21 @@ import io.tidemark.timeline.state.TableState;
 public record PinTaken(Pin.Kind kind) implements Change {
     @Override
     public Verdict decide(TableState state) {
-        // A round replaces vectors with what it read plus what it found, so two at once would lose deaths.
+        // A job replaces vectors with what it read plus what it found, so two at once would lose deaths.
         Checks.require(
                 kind != Pin.Kind.SETTLE || state.pins().values().stream().noneMatch(pin -> pin.kind() == kind),
-                "Another settling round is running");
+                "Another job is writing vectors");
         return Verdict.RECORD;
     }
 
     @Override
     public void apply(Draft draft) {
         draft.pins = draft.pins.plus(
-                draft.instant, new Pin(draft.instant, kind, draft.files.nextId(), draft.tail.settledThrough()));
+                draft.instant,
+                new Pin(
+                        draft.instant,
+                        kind,
+                        draft.files.nextId(),
+                        draft.tail.log().through()));
     }
 }

@@ -8,10 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The outcome of one task of a settling round. It stands whether or not the round ends, so a takeover costs only the
- * tasks that were running.
+ * The outcome of one task that folds deaths into vectors.
  *
- * @param files the ids of the files that are now settled through {@code through}
+ * @param files the ids of the files whose vectors now have every death through {@code through}
  * @param vectors by file id, those of their vectors that grew
  */
 public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, VectorRef> vectors) implements Change {
@@ -32,16 +31,15 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
             DataFile file = draft.files.byId().get(id);
             if (file != null) {
                 VectorRef old = file.vector();
-                draft.files = draft.files.replace(
-                        file.withVector(vector.since(old == null ? draft.timeMillis : old.sinceMillis())));
+                draft.files = draft.files.replace(file.withVector(
+                        old == null ? vector.sinceAtLatest(draft.timeMillis) : vector.since(old.sinceMillis())));
             }
         });
         for (long id : files) {
             DataFile file = draft.files.byId().get(id);
-            if (file != null && file.settledThrough() < through) {
-                draft.files = draft.files.replace(file.withSettledThrough(through));
+            if (file != null && file.foldedThrough() < through) {
+                draft.files = draft.files.replace(file.withFoldedThrough(through));
             }
         }
-        draft.tail = draft.tail.begun(through);
     }
 }

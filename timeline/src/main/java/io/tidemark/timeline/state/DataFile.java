@@ -1,14 +1,16 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.tail.PartKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A data file and its life on the timeline.
  *
  * @param part its place among the parts of the commit that added it
- * @param settledThrough every commit up to this instant that supersedes one of its rows is in its vector
+ * @param foldedThrough every commit up to this instant that supersedes one of its rows is in its vector
  * @param registered a writer added it from outside the store, which unlike an import leaves it to compaction
  */
 public record DataFile(
@@ -17,7 +19,7 @@ public record DataFile(
         long addedAt,
         int part,
         long removedAt,
-        long settledThrough,
+        @JsonProperty("settledThrough") long foldedThrough,
         @Nullable VectorRef vector,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean registered) {
     public static final long NOT_REMOVED = Long.MAX_VALUE;
@@ -28,9 +30,9 @@ public record DataFile(
             long addedAt,
             int part,
             long removedAt,
-            long settledThrough,
+            long foldedThrough,
             @Nullable VectorRef vector) {
-        this(id, source, addedAt, part, removedAt, settledThrough, vector, false);
+        this(id, source, addedAt, part, removedAt, foldedThrough, vector, false);
     }
 
     /** Whether an import brought it, so that it stays in place until its owner asks otherwise. */
@@ -43,7 +45,7 @@ public record DataFile(
     }
 
     public DataFile withSource(ParquetSource same) {
-        return new DataFile(id, same, addedAt, part, removedAt, settledThrough, vector, registered);
+        return new DataFile(id, same, addedAt, part, removedAt, foldedThrough, vector, registered);
     }
 
     public int rows() {
@@ -54,19 +56,26 @@ public record DataFile(
         return addedAt <= instant && instant < removedAt;
     }
 
+    /** Its place against a part of a commit, in the order in which files get their ids. */
+    public int compareWith(PartKeys other) {
+        return addedAt != other.instant()
+                ? Long.compare(addedAt, other.instant())
+                : Integer.compare(part, other.part());
+    }
+
     public boolean removed() {
         return removedAt != NOT_REMOVED;
     }
 
     public DataFile withRemovedAt(long instant) {
-        return new DataFile(id, source, addedAt, part, instant, settledThrough, vector, registered);
+        return new DataFile(id, source, addedAt, part, instant, foldedThrough, vector, registered);
     }
 
     public DataFile withVector(VectorRef grown) {
-        return new DataFile(id, source, addedAt, part, removedAt, settledThrough, grown, registered);
+        return new DataFile(id, source, addedAt, part, removedAt, foldedThrough, grown, registered);
     }
 
-    public DataFile withSettledThrough(long instant) {
+    public DataFile withFoldedThrough(long instant) {
         return new DataFile(id, source, addedAt, part, removedAt, instant, vector, registered);
     }
 }

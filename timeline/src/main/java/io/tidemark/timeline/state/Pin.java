@@ -10,13 +10,20 @@ package io.tidemark.timeline.state;
  */
 public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
     public enum Kind {
+        /** Writes vectors, which only one job may do at a time. */
         SETTLE,
+        /** A round of settling. */
+        LOG,
+        /** Writes compacted files. */
+        REWRITE,
         FOLLOW,
+        /** Keeps the tail's commits for a file that is about to take the place of others. */
         COMPACT,
         INDEX,
         CLEAN,
         READ,
         REPAIR,
+        /** Only in logs of version 0.1.0. */
         PACK
     }
 }

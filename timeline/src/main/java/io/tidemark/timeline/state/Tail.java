@@ -1,39 +1,31 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.format.tail.KeyGroup;
-import java.util.ArrayList;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.format.tail.PartKeys;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /**
- * The commits whose keys some file is not yet settled past. One round settles a whole snapshot, so its outcome is two
- * numbers and not an update of every file.
+ * What blind writes have done to earlier rows, as far as vectors do not have it: first the commits' keys, and once
+ * those are settled, the deaths of rows.
  *
- * @param commits by instant
- * @param packs by their first instant
- * @param settledThrough the instant of the last finished round
- * @param settledFileIds that round's snapshot held the file ids below this
- * @param begunThrough the instant of the last round that settled any file
- * @param behind the ids of files that the last round could not read. Each keeps its own settled instant.
+ * @param commits by instant, those that some file is not yet settled past
+ * @param foldedThrough with {@code foldedFileIds}, how far version 0.1.0 had brought the vectors of all files below that id
  */
+@JsonIgnoreProperties({"packs", "begunThrough"})
 public record Tail(
         TreePMap<Long, TailCommit> commits,
-        TreePMap<Long, TailPack> packs,
         long keyCount,
-        long settledThrough,
-        long settledFileIds,
-        long begunThrough,
-        TreePSet<Long> behind) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), TreePMap.empty(), 0, 0, 0, 0, TreePSet.empty());
+        @JsonProperty("settledThrough") long foldedThrough,
+        @JsonProperty("settledFileIds") long foldedFileIds,
+        DeathLog log) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeathLog.empty(0, 0));
 
     public Tail {
-        // Checkpoints before version 3 have no packs.
-        packs = Objects.requireNonNullElse(packs, TreePMap.empty());
-        behind = Objects.requireNonNullElse(behind, TreePSet.empty());
+        log = Objects.requireNonNullElse(log, DeathLog.empty(foldedThrough, foldedFileIds));
     }
 
     /** The commits after one instant and up to another. */
@@ -43,95 +35,56 @@ public record Tail(
                 : commits.subMap(after, false, through, true).values();
     }
 
-    /** The keys of those commits, by way of each pack that lies wholly among them. */
-    public List<KeyGroup> keysBetween(long after, long through) {
-        List<KeyGroup> groups = new ArrayList<>();
-        long done = after;
-        for (TailPack pack : packs.tailMap(after, false).values()) {
-            if (pack.last() > through) {
-                break;
-            }
-            groups.addAll(KeyGroup.unpacked(TailCommit.partsOf(between(done, pack.first() - 1))));
-            groups.add(new KeyGroup(TailCommit.partsOf(between(pack.first() - 1, pack.last())), pack.location()));
-            done = pack.last();
-        }
-        groups.addAll(KeyGroup.unpacked(TailCommit.partsOf(between(done, through))));
-        return groups;
-    }
-
-    /** Whether a pack holds any commit from one instant through another. */
-    public boolean packedIn(long first, long last) {
-        Map.Entry<Long, TailPack> before = packs.floorEntry(last);
-        return before != null && before.getValue().last() >= first;
-    }
-
-    /** Whether one pack holds both this commit and a later one. */
-    public boolean packGoesOnAfter(long instant) {
-        Map.Entry<Long, TailPack> before = packs.floorEntry(instant);
-        return before != null && before.getValue().last() > instant;
+    public List<PartKeys> keysBetween(long after, long through) {
+        return TailCommit.partsOf(between(after, through));
     }
 
     /** Whether a commit up to this instant still awaits its round. */
     public boolean unsettledBy(long instant) {
-        Long next = commits.higherKey(settledThrough);
+        Long next = commits.higherKey(log.through());
         return next != null && next <= instant;
-    }
-
-    /** Whether a round has settled some of its files, and not yet all. */
-    public boolean inRound() {
-        return begunThrough > settledThrough;
     }
 
     /** A copy of a file that is not would be superseded by the keys of the file's own commit. */
     public boolean isPastOwnCommit(DataFile file) {
-        return file.settledThrough() >= file.addedAt() || !commits.containsKey(file.addedAt());
+        return log.settledThrough(file) >= file.addedAt() || !commits.containsKey(file.addedAt());
+    }
+
+    /** False only if no row of the file is dead by this instant. */
+    public boolean mayHaveDeaths(DataFile file, long instant) {
+        return file.vector() != null
+                || !between(log.settledThrough(file), instant).isEmpty()
+                || log.hasDeathsAfter(file.foldedThrough());
     }
 
     public Tail plus(TailCommit commit) {
         return withCommits(commits.plus(commit.instant(), commit), keyCount + commit.keyCount());
     }
 
-    public Tail plus(TailPack pack) {
-        return new Tail(
-                commits,
-                packs.plus(pack.first(), pack),
-                keyCount,
-                settledThrough,
-                settledFileIds,
-                begunThrough,
-                behind);
-    }
-
     public Tail withCommits(TreePMap<Long, TailCommit> all, long theirKeys) {
-        return new Tail(all, packs, theirKeys, settledThrough, settledFileIds, begunThrough, behind);
+        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log);
     }
 
-    public Tail begun(long through) {
+    /** Lets go of the commits that the log no longer needs. */
+    public Tail with(DeathLog changed) {
+        long forgotten = between(0, changed.keptAfter()).stream()
+                .mapToLong(TailCommit::keyCount)
+                .sum();
         return new Tail(
-                commits, packs, keyCount, settledThrough, settledFileIds, Math.max(begunThrough, through), behind);
-    }
-
-    /** After a round; {@code floor} is an instant that every file and running compaction is settled through. */
-    public Tail settled(long through, long fileIds, long floor) {
-        long forgotten =
-                between(0, floor).stream().mapToLong(TailCommit::keyCount).sum();
-        return new Tail(
-                commits.tailMap(floor, false),
-                packs.tailMap(floor, false),
+                commits.tailMap(changed.keptAfter(), false),
                 keyCount - forgotten,
-                through,
-                fileIds,
-                begunThrough,
-                behind);
+                foldedThrough,
+                foldedFileIds,
+                changed);
     }
 
-    public Tail leaving(List<Long> fileIds) {
-        return new Tail(commits, packs, keyCount, settledThrough, settledFileIds, begunThrough, TreePSet.from(fileIds));
+    public Tail folded(long through, long fileIds) {
+        return new Tail(commits, keyCount, through, fileIds, log);
     }
 
     DataFile current(DataFile file) {
-        return file.id() < settledFileIds && file.settledThrough() < settledThrough && !behind.contains(file.id())
-                ? file.withSettledThrough(settledThrough)
+        return file.id() < foldedFileIds && file.foldedThrough() < foldedThrough
+                ? file.withFoldedThrough(foldedThrough)
                 : file;
     }
 }

@@ -5,11 +5,15 @@ import io.tidemark.store.Slice;
 /**
  * Where a file's deletion vector is stored.
  *
- * @param sinceMillis when the file first had a vector; the timeline fills it in
+ * @param sinceMillis when the first of its deaths was found, or 0 for the timeline to fill in
  */
 public record VectorRef(Slice slice, int deadRows, long sinceMillis) {
     public VectorRef(Slice slice, int deadRows) {
         this(slice, deadRows, 0);
+    }
+
+    public VectorRef sinceAtLatest(long timeMillis) {
+        return sinceMillis == 0 ? since(timeMillis) : this;
     }
 
     public VectorRef since(long timeMillis) {

@@ -103,12 +103,34 @@ class StateMachineTest {
         settle();
         assertThat(state.tail().commits()).containsOnlyKeys(upsert);
 
-        record(new Compacted(compaction, List.of(0L), firstRound, Fixtures.file("output"), Map.of()));
+        record(new Compacted(compaction, List.of(0L), firstRound, Fixtures.file("output"), Map.of(), null));
         record(new PinEnded(compaction));
-        assertThat(state.file(2).settledThrough()).isEqualTo(firstRound);
+        assertThat(state.file(2).foldedThrough()).isEqualTo(firstRound);
         settle();
         assertThat(state.tail().commits()).isEmpty();
         assertThat(state.tail().keyCount()).isZero();
+    }
+
+    @Test
+    void aCompactionThatTheTailHasOvertakenIsRefused() {
+        record(commit("a"));
+        long firstRound = settle();
+        long rewrite = record(new PinTaken(Pin.Kind.REWRITE));
+        record(commit("b"));
+        settle();
+
+        assertFails(
+                new Compacted(rewrite, List.of(0L), firstRound, Fixtures.file("output"), Map.of(), null),
+                ErrorCode.REFUSED);
+    }
+
+    @Test
+    void aRoundThatAnotherHasOvertakenIsRefused() {
+        record(commit("a"));
+        long slow = record(new PinTaken(Pin.Kind.LOG));
+        settle();
+
+        assertFails(new DeathsLogged(slow, slow, List.of(), List.of()), ErrorCode.REFUSED);
     }
 
     @Test
@@ -117,7 +139,7 @@ class StateMachineTest {
         long index = plan();
         long compaction = record(new PinTaken(Pin.Kind.COMPACT));
         record(new Fenced("other"));
-        assertFails(new Compacted(compaction, List.of(0L), 0, null, Map.of()), ErrorCode.REFUSED);
+        assertFails(new Compacted(compaction, List.of(0L), 0, null, Map.of(), null), ErrorCode.REFUSED);
         assertThat(state.pinned(index)).isTrue();
     }
 
@@ -126,8 +148,8 @@ class StateMachineTest {
         long index = plan();
         record(commit("a"));
         long settled = settle();
-        long removed =
-                record(new Compacted(record(new PinTaken(Pin.Kind.COMPACT)), List.of(0L), settled, null, Map.of()));
+        long removed = record(
+                new Compacted(record(new PinTaken(Pin.Kind.COMPACT)), List.of(0L), settled, null, Map.of(), null));
         assertFails(new Cleaned(removed - 1, 0, List.of(0L), List.of()), ErrorCode.REFUSED);
         record(new Cleaned(removed, 0, List.of(0L), List.of()));
         assertThat(state.index(index).coverage().debt()).isEmpty();
@@ -181,8 +203,8 @@ class StateMachineTest {
     }
 
     private long settle() {
-        long pin = record(new PinTaken(Pin.Kind.SETTLE));
-        record(new Settled(pin, pin));
+        long pin = record(new PinTaken(Pin.Kind.LOG));
+        record(new DeathsLogged(pin, pin, List.of(), List.of()));
         record(new PinEnded(pin));
         return pin;
     }

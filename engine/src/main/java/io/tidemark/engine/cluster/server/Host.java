@@ -5,7 +5,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.format.tail.KeptHashes;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.TableLog;
@@ -15,7 +14,7 @@ record Host(
         NodeContext node,
         String url,
         ImportPolicy imports,
-        Scratch scratch,
+
         KeptHashes hashes,
         KeptEntries entries,
         TaskBoard board,

@@ -12,6 +12,7 @@ import io.tidemark.engine.command.DiscardRun;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
@@ -30,12 +31,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One table on one server: it follows the log, answers reads, and gets commands to the sequencer, wherever that is. */
 final class HostedTable implements TableSource {
     private static final Duration WARMING_INTERVAL = Duration.ofSeconds(1);
+    private static final Logger LOG = LoggerFactory.getLogger(HostedTable.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
     private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(10);
+
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     private final Host host;
@@ -66,7 +71,7 @@ final class HostedTable implements TableSource {
         this.watch = new TableWatch(host, tables, timeline, succession, summons);
         this.closing = new Closing(host, this);
         this.source = new SourceView(this, scheduler);
-        this.reader = new TableReader(host.node(), this, host.scratch());
+        this.reader = new TableReader(host.node(), this);
     }
 
     HostedTable started() {
@@ -169,6 +174,16 @@ final class HostedTable implements TableSource {
     @Override
     public FreshHashes freshHashes() {
         return new SequencersHashes(host, timeline);
+    }
+
+    @Override
+    public boolean settle(long instant, boolean atAnyCost) {
+        try {
+            return execute(new Settle(instant, atAnyCost)) > 0;
+        } catch (TidemarkException e) {
+            LOG.debug("A read goes on without settling: {}", e.getMessage());
+            return false;
+        }
     }
 
     @Override

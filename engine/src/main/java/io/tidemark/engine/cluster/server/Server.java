@@ -13,7 +13,6 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.tail.KeptHashes;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
@@ -43,18 +42,16 @@ public final class Server implements AutoCloseable {
     private final Fitness fitness;
     private final TableMaker maker;
 
-    /** A server with no disk of its own. */
     public Server(NodeContext node, String url, ImportPolicy imports) {
-        this(node, url, imports, Scratch.IN_HEAP, Membership.UNKNOWN);
+        this(node, url, imports, Membership.UNKNOWN);
     }
 
     /** {@code url} is where other nodes reach {@link #handle}. */
-    public Server(NodeContext node, String url, ImportPolicy imports, Scratch scratch, Membership membership) {
+    public Server(NodeContext node, String url, ImportPolicy imports, Membership membership) {
         this.host = new Host(
                 node,
                 url,
                 imports,
-                scratch,
                 new KeptHashes(),
                 new KeptEntries(),
                 new TaskBoard(node.scheduler(), node.store().distance().near()),

@@ -45,6 +45,7 @@ public final class Worker implements AutoCloseable {
                 lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
             }
         });
+        lifetime.repeat("Forgetting copies of indexes", PIECE_IDLE_TIME, node.indexCopies()::forgetUnused);
         lifetime.repeat(
                 "Forgetting pieces",
                 PIECE_IDLE_TIME,

@@ -17,7 +17,6 @@ import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
-import io.tidemark.format.tail.Scratch;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -173,7 +172,7 @@ class ManyTablesTest {
                 return List.copyOf(servers.keySet());
             }
         };
-        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()), Scratch.IN_HEAP, reachable);
+        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()), reachable);
         servers.put(url, server);
         server.start();
         return server;

@@ -12,6 +12,7 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
@@ -71,7 +72,7 @@ class StoredTableTest {
             new ReadCache(scheduler, 1 << 24),
             (url, message, timeout) -> this.server.handle(message),
             new SimpleMeterRegistry(),
-            Settings.DEFAULT.with(Map.of("pack_parts", "2")));
+            Settings.DEFAULT);
     private final Server server = new Server(node, URL, new ImportPolicy(List.of(), List.of()));
     private final Worker worker = new Worker(node, "worker", 2);
 
@@ -169,7 +170,7 @@ class StoredTableTest {
         };
     }
 
-    /** Builds the indexes after step 1 and compacts after step 3, so that the last steps are still unsettled. */
+    /** Builds the indexes after step 1, compacts after step 3 and settles after step 4, so that deaths are in all three places. */
     private Properties make() {
         start();
         long century = Duration.ofDays(36_500).toSeconds();
@@ -186,11 +187,11 @@ class StoredTableTest {
                 List.of("id", "postcode").forEach(this::build);
             } else if (step == 3) {
                 server.execute(TABLE, new Compact(true));
+            } else if (step == 4) {
+                server.execute(TABLE, new Settle(server.table(TABLE).instant(), true));
             }
         }
-        // This changes no row, and makes the pack before it a full one.
-        commit("again", upload(STEPS - 1));
-        await().until(() -> !server.table(TABLE).tail().packs().isEmpty());
+
         facts.setProperty("part", upload(STEPS));
         TableLog log = new TableLog(store, server.table(TABLE).id());
         log.writeCheckpoint(new Timeline(log, scheduler).fresh());

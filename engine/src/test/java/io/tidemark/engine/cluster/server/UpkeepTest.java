@@ -1,12 +1,14 @@
 package io.tidemark.engine.cluster.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
@@ -16,12 +18,16 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.verify.TakeSurvey;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -33,19 +39,20 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.log.Smile;
-import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailPack;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -175,95 +182,154 @@ class UpkeepTest {
     }
 
     @Test
-    void aStartingServerReadsPacksInPlaceOfCommits() {
-        settings = settings.with(Map.of("pack_parts", "16"));
-        Server server = startWithCommits(40, Retention.DEFAULT);
-        startWorkers(1);
-        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
-        TableState state = server.table("t");
-        reads.clear();
-
-        assertThat(scan(startServer("second"))).isEqualTo(model);
-
-        assertThat(reads)
-                .containsOnlyOnceElementsOf(state.tail().packs().values().stream()
-                        .map(TailPack::location)
-                        .toList());
-    }
-
-    @Test
-    void aLostPackCostsNoRow() {
-        settings = settings.with(Map.of("pack_parts", "16"));
-        Server server = startWithCommits(40, Retention.DEFAULT);
-        startWorkers(1);
-        await().atMost(PATIENCE).until(() -> server.table("t").tail().packs().size() >= 2);
-        store.delete(
-                List.of(server.table("t").tail().packs().firstEntry().getValue().location()));
-
-        assertThat(scan(server)).isEqualTo(model);
-        server.execute("t", new Compact(false));
-        assertThat(scan(server)).isEqualTo(model);
-    }
-
-    @Test
-    void packingGoesOnPastADamagedKeySet() {
-        settings = settings.with(Map.of("pack_parts", "16"));
-        Server server = startWithCommits(20, Retention.DEFAULT);
-        long firstCommit = server.table("t").tail().commits().firstKey();
-        String lost = keysOf(server, firstCommit).location();
-        letUpkeepFailOn(server, lost);
-
-        for (int i = 0; i < 16; i++) {
-            write(server);
+    void settlingThroughTheKeyIndexReadsNoDataFileAndACountOnlyThoseInDoubt() {
+        Server server = startWithTwoIndexes();
+        for (int i = 0; i < 20; i++) {
+            long instant = write(server);
+            reads.clear();
+            server.execute("t", new Settle(instant, false));
+            assertThat(reads).noneMatch(location -> location.endsWith(".parquet"));
         }
-        await().atMost(PATIENCE).until(() -> !server.table("t").tail().packs().isEmpty());
+        assertThat(server.table("t").tail().commits()).isEmpty();
+        assertThat(countAll(server).count()).isEqualTo(model.size());
 
-        assertThat(reads).doesNotContain(lost);
+        server.execute("t", new Compact(false));
+        assertThat(server.table("t").tail().log().runs()).isEmpty();
+        Count folded = countAll(server);
+        assertThat(folded.count()).isEqualTo(model.size());
+        assertThat(folded.stats().dataReads()).isZero();
     }
 
     @Test
-    void aSmallTableIsVerifiedOnTheWorkersWhileItsTailIsLong() {
+    void aLargeCountHasTheTailSettledInPlaceOfFetchingKeys() {
+        Server server = startWithTwoIndexes();
+        for (int i = 0; i < 4; i++) {
+            server.execute("t", new Settle(write(server), false));
+        }
+        server.execute("t", new Compact(false));
+        write(server, List.<Object[]>of(new Object[] {-1L, 0L}));
+
+        Count count = countAll(server);
+
+        assertThat(count.count()).isEqualTo(model.size());
+        assertThat(count.stats().dataReads()).isZero();
+    }
+
+    @Test
+    void aHotKeysOldVersionsAreNotLoggedAgainInEveryRound() {
+        Server server = startWithTwoIndexes();
+        int rounds = 30;
+        for (int i = 0; i < rounds; i++) {
+            server.execute(
+                    "t",
+                    new Settle(
+                            write(server, List.of(new Object[] {-1L, 1L}, new Object[] {-1L, random.nextLong()})),
+                            false));
+        }
+        long lastInstant = write(server, List.<Object[]>of(new Object[] {-1L, 2L}));
+        Set<Long> earlier = server.table("t").tail().log().runs().keySet();
+        server.execute("t", new Settle(lastInstant, false));
+
+        assertThat(server.table("t")
+                        .tail()
+                        .log()
+                        .runs()
+                        .tailMap(Collections.max(earlier), false)
+                        .values())
+                .singleElement()
+                .satisfies(run -> assertThat(run.deaths()).isEqualTo(1));
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void aLargeKeyedTableHasAKeyIndexUntilItsOwnerMakesOne() {
+        settings = settings.with(Map.of("key_index_rows", "300", "upkeep_millis", "200", "settle_millis", "100"));
         Server server = startWithCommits(4, Retention.DEFAULT);
+        startWorkers(1);
+        settleAll(server);
+        write(server);
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t")
+                        .findIndex(KeyIndexing.NAME)
+                        .filter(Index::ready)
+                        .isPresent());
+        await().atMost(PATIENCE).until(() -> server.table("t").tail().commits().isEmpty());
+
+        server.execute("t", new CreateIndex(new IndexPlanned("own", "id", List.of("id"), null, 0)));
+
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").findIndex(KeyIndexing.NAME).isEmpty());
+        assertThat(server.table("t").index("id").ready()).isTrue();
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    @Test
+    void aTailThatOutgrowsItsMemoryTurnsReadersAwayUntilAWorkerComes() {
+        settings = settings.with(Map.of("tail_heap_keys", String.valueOf(3 * ROWS_PER_COMMIT)));
+        Server server = startWithCommits(4, Retention.DEFAULT);
+        assertThatThrownBy(() -> scan(server)).hasMessageContaining("Check that it has workers");
+
+        startWorkers(1);
+
+        await().atMost(PATIENCE)
+                .ignoreException(TidemarkException.class)
+                .until(() -> scan(server).equals(model));
+    }
+
+    @Test
+    void aLargeTableIsSettledAndThenVerifiedOnTheWorkers() {
+        settings = settings.with(Map.of("settle_millis", "100000000"));
+        Server server = startWithCommits(10, Retention.DEFAULT);
         startWorkers(1);
         server.execute("t", new CreateIndex(new IndexPlanned("plan", "by_version", List.of("version"), null, 0)));
         await().atMost(PATIENCE)
                 .until(() -> server.table("t").index("by_version").ready());
+        write(server);
 
-        server.reader("t").verify("by_version", null);
+        Verification verified = server.reader("t").verify("by_version", null);
+
+        assertThat(verified.rows()).isEqualTo(model.size());
         assertThat(surveys).hasPositiveValue();
-
-        server.execute("t", new Compact(false));
-        surveys.set(0);
-        server.reader("t").verify("by_version", null);
-        assertThat(surveys).hasValue(0);
+        assertThat(server.table("t").tail().commits()).isEmpty();
     }
 
     @Test
-    void aSuccessorSettlesOnlyTheFilesThatWereLeft() {
-        settings = settings.with(Map.of("settle_keys", String.valueOf(8 * ROWS_PER_COMMIT), "file_rows", "100"));
-        Server first = startWithCommits(8, Retention.DEFAULT);
-        List<DataFile> files = first.table("t").retainedFiles().toList();
+    void aLongCompactionHoldsBackNoSettlingAndLosesNoDeath() {
+        Server server = startWithTwoIndexes();
+        write(server);
+        server.execute("t", new Compact(false));
+        long last = write(server, List.<Object[]>of(new Object[] {-1L, 0L}));
         CompletableFuture<?> release = new CompletableFuture<>();
-        heldBack.put(files.getLast().source().location(), release);
-        startWorkers(1);
-        await().atMost(PATIENCE)
-                .until(() -> first.table("t").file(files.get(6).id()).settledThrough()
-                        >= files.getLast().addedAt());
-        write(first);
-        assertThat(first.table("t").tail().inRound()).isTrue();
+        String input =
+                server.table("t").filesAt(last).toList().getLast().source().location();
+        heldBack.put(input, release);
+        CompletableFuture<?> compacted = scheduler.start(() -> server.execute("t", new Compact(false)));
+        await().atMost(PATIENCE).until(() -> reads.contains(input));
 
-        reachable.remove("first").close();
-        reads.clear();
+        for (int i = 0; i < 10; i++) {
+            server.execute("t", new Settle(write(server), false));
+        }
+        assertThat(server.table("t").tail().commits()).isEmpty();
         release.complete(null);
-        Server second = startServer("second");
-        await().atMost(PATIENCE).until(() -> !second.table("t").tail().inRound());
+        scheduler.await(compacted);
 
-        assertThat(second.table("t").tail().commits()).hasSize(1);
-        assertThat(reads)
-                .doesNotContainAnyElementsOf(files.subList(0, 7).stream()
-                        .map(file -> file.source().location())
-                        .toList());
-        assertThat(scan(second)).isEqualTo(model);
+        assertThat(server.table("t")
+                        .filesAt(server.table("t").instant())
+                        .toList()
+                        .getLast()
+                        .deadRows())
+                .isPositive();
+        assertThat(scan(server)).isEqualTo(model);
+    }
+
+    private static void settleAll(Server server) {
+        await().atMost(PATIENCE)
+                .until(() -> server.execute("t", new Settle(server.table("t").instant(), true)) > 0);
+    }
+
+    private static Count countAll(Server server) {
+        return server.reader("t")
+                .count("version", _ -> new Condition.Range(new Object[] {Long.MIN_VALUE}, null), ReadOptions.LATEST);
     }
 
     @Test
@@ -302,9 +368,10 @@ class UpkeepTest {
 
     @Test
     void aRoundThatMeetsADamagedFileWaitsUntilItIsDueAgain() {
-        settings = settings.with(Map.of(
-                "settle_keys", String.valueOf(4 * ROWS_PER_COMMIT), "pack_parts", "1000", "clean_millis", "100"));
+        settings = settings.with(Map.of("settle_millis", "100", "settle_rows_per_key", "100", "clean_millis", "100"));
         Server server = startWithCommits(4, Retention.DEFAULT.withInstantSeconds(0));
+        startWorkers(1);
+        settleAll(server);
         String lost =
                 server.table("t").retainedFiles().toList().getLast().source().location();
         letUpkeepFailOn(server, lost);
@@ -327,6 +394,8 @@ class UpkeepTest {
         startWorkers(1);
         await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
         await().atMost(PATIENCE).until(() -> server.table("t").index("version").ready());
+        settleAll(server);
+        await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
         reads.clear();
         return server;
     }
@@ -347,6 +416,10 @@ class UpkeepTest {
         List<Object[]> rows = Stream.generate(() -> new Object[] {random.nextLong(3000), random.nextLong()})
                 .limit(ROWS_PER_COMMIT)
                 .toList();
+        return write(server, rows);
+    }
+
+    private long write(Server server, List<Object[]> rows) {
         String part = new PartWriter(store, scheduler).write(server.table("t").spec(), PartKind.ROWS, rows.iterator());
         rows.forEach(row -> model.put((Long) row[0], (Long) row[1]));
         return server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true));
@@ -401,10 +474,11 @@ class UpkeepTest {
                 scheduler, watched, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), settings);
     }
 
-    /** Deletes the object, starts a worker, and returns with no reads recorded once a job has missed it and ended. */
+    /** Deletes the file, makes a commit, and returns with no reads recorded once a job has missed it and ended. */
     private void letUpkeepFailOn(Server server, String lost) {
         store.delete(List.of(lost));
-        startWorkers(1);
+        reads.clear();
+        write(server);
         await().atMost(PATIENCE)
                 .until(() -> reads.contains(lost) && server.table("t").pins().isEmpty());
         reads.clear();

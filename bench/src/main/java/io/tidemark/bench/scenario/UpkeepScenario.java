@@ -1,0 +1,157 @@
+package io.tidemark.bench.scenario;
+
+import io.tidemark.bench.measure.Latency;
+import io.tidemark.bench.measure.Samples;
+import io.tidemark.bench.measure.Usage;
+import io.tidemark.bench.measure.UsageMeter;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.model.Counted;
+import io.tidemark.bench.model.Question;
+import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.bench.workload.Postcodes;
+import io.tidemark.client.Count;
+import io.tidemark.client.Read;
+import io.tidemark.client.Verification;
+import io.tidemark.core.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/**
+ * Measures what a table with both indexes costs to keep under ingest, for each written key, and then what lookups and counts cost
+ * on it. No lookup comes before those, so the servers' caches have nothing of the indexes.
+ *
+ * @param warmUp lets workers copy their share of the record-key index
+ * @param countedRank the counted postcodes are the next most common from this one on
+ * @param verify also compares both indexes with the table in full
+ */
+public record UpkeepScenario(
+        Duration warmUp,
+        Duration window,
+        LookupLoad load,
+        Duration lookupTime,
+        int counts,
+        int countedRank,
+        boolean verify) {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+    /** Of servers and workers together: commits, settling, merging, compaction and cleanup. Writers' uploads are extra. */
+    record PerKey(double bytes, double requestsPerThousand, double coreMicros) {}
+
+    record Upkeep(
+            double seconds,
+            long keys,
+            PerKey perKey,
+            double meanUnsettledKeys,
+            long mostUnsettledKeys,
+            CommitLatency commitMs,
+            Usage usage) {}
+
+    record Counts(Latency ms, double firstMs, double rows, double indexReads, double dataReads) {}
+
+    record Figures(
+            IndexBuild.Result build,
+            Upkeep warmUp,
+            Upkeep upkeep,
+            List<LookupLoad.Result> lookups,
+            Counts counts,
+            List<Verification> verified) {}
+
+    public Report run(Trial trial) {
+        if (!trial.ingesting()) {
+            throw ErrorCode.INVALID.error("Cannot measure upkeep with no writers. Leave out --quiet.");
+        }
+        List<IndexKind> indexes = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+        IndexBuild.Result build = new IndexBuild(trial, indexes, 0).awaitReady();
+        trial.startTraffic();
+        Upkeep warming = measure(trial, warmUp);
+        Upkeep upkeep = measure(trial, window);
+        List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
+        Counts counted = count(trial);
+        trial.drain(indexes);
+        List<Verification> verified = new ArrayList<>();
+        for (IndexKind kind : verify ? indexes : List.<IndexKind>of()) {
+            verified.add(trial.table().index(kind.indexName()).verify());
+            if (!verified.getLast().exact()) {
+                trial.judge().fault("The " + kind.indexName() + " index is not exact: " + verified.getLast());
+            }
+        }
+        return new Report(
+                trial.summary(
+                        trial.verdict(verified.stream().map(Verification::rows).toList())),
+                new Figures(build, warming, upkeep, lookups, counted, verified));
+    }
+
+    private static Upkeep measure(Trial trial, Duration length) {
+        UsageMeter meter = trial.rig().meter();
+        int before = trial.ledger().size();
+        long start = System.nanoTime();
+        LongSummaryStatistics unsettled = new LongSummaryStatistics();
+        do {
+            trial.idle(SAMPLE_INTERVAL);
+            unsettled.accept(trial.get("").required("unsettled_keys").asLong());
+        } while (trial.rig().scheduler().since(start).compareTo(length) < 0);
+        Window window = Window.since(start);
+        Usage used = meter.read();
+        long keys = Math.max(1L, trial.ledger().size() - before)
+                * trial.workload().traffic().rowsPerCommit();
+        PerKey perKey = new PerKey(
+                (double) (used.storeBytesRead() + used.storeBytesWritten()) / keys,
+                1000.0 * used.storeRequests() / keys,
+                1e6 * used.coreSeconds() / keys);
+        trial.rig()
+                .console()
+                .say(
+                        "%,d keys in %.0f s, at most %,d unsettled: %s",
+                        keys, window.seconds(), unsettled.getMax(), perKey);
+        return new Upkeep(
+                window.seconds(),
+                keys,
+                perKey,
+                unsettled.getAverage(),
+                unsettled.getMax(),
+                CommitLatency.within(trial.ingest(), List.of(window)),
+                used);
+    }
+
+    /** One at a time and a second apart, so that each finds new commits unsettled. */
+    private Counts count(Trial trial) {
+        Samples times = new Samples();
+        long begin = System.nanoTime();
+        double firstMs = 0;
+        List<Count> replies = new ArrayList<>();
+        for (int i = 0; i < counts; i++) {
+            Question question = new Question.Postcode(Postcodes.ofRank(countedRank + i));
+            long acknowledged = trial.ledger().highestInstant();
+            long start = System.nanoTime();
+            Count reply = trial.table()
+                    .index(IndexKind.POSTCODE.indexName())
+                    .count(question.condition(trial.workload()), Read.latest());
+            times.add(start);
+            firstMs = i == 0 ? Window.since(start).seconds() * 1000 : firstMs;
+            if (reply.instant() < acknowledged) {
+                trial.judge()
+                        .fault("A count read instant " + reply.instant() + " after " + acknowledged
+                                + " was acknowledged");
+            }
+            trial.judge().submit(new Counted(question, reply.instant(), reply.count()));
+            replies.add(reply);
+            trial.idle(Duration.ofSeconds(1));
+        }
+        Counts counted = new Counts(
+                times.within(Window.since(begin)),
+                firstMs,
+                replies.stream().mapToLong(Count::count).average().orElse(0),
+                replies.stream()
+                        .mapToLong(reply -> reply.stats().indexReads())
+                        .average()
+                        .orElse(0),
+                replies.stream()
+                        .mapToLong(reply -> reply.stats().dataReads())
+                        .average()
+                        .orElse(0));
+        trial.rig().console().say("%s", counted);
+        return counted;
+    }
+}

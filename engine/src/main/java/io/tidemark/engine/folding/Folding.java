@@ -1,0 +1,185 @@
+package io.tidemark.engine.folding;
+
+import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Rounds;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.vector.DeathShard;
+import io.tidemark.timeline.change.DeathsMerged;
+import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeathRun;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Keeps the log of deaths short. Its newest runs are merged as they come. A review merges further, drops what is no longer
+ * needed, and has the files with many deaths folded, so that a vector is written anew only for a good deal of news.
+ */
+public final class Folding {
+    private static final int RUNS_PER_MERGE = 4;
+    private static final int GROWTH_OF_NEW_RUNS = 2;
+    private static final int GROWTH_OF_REVIEWED_RUNS = 4;
+
+    /** Erasure goes by vectors, so every death is folded early in its period. */
+    private static final int FOLDS_PER_ERASURE = 4;
+
+    /** So few deaths cost little to fold, and a quiet table then has no log. */
+    private static final int SHARE_OF_TASK_ROWS_ALWAYS_FOLDED = 1024;
+
+    private final Term term;
+    private final UnreadableFiles unreadable;
+    private final Rounds reviews;
+    private final Rounds merges;
+
+    /** The runs up to this id are a review's. */
+    private volatile long inReview;
+
+    public Folding(Term term, UnreadableFiles unreadable) {
+        this.term = term;
+        this.unreadable = unreadable;
+        this.reviews = new Rounds(term, Duration.ZERO);
+        this.merges = new Rounds(term, Duration.ZERO);
+    }
+
+    public boolean mergeIsDue() {
+        return newRuns(term.state()).size() >= RUNS_PER_MERGE;
+    }
+
+    public void mergeNewRuns() {
+        merges.run(() -> {
+            if (!mergeIsDue() || term.board().slots() == 0) {
+                return;
+            }
+            try (Job job = Job.pinned(term, Pin.Kind.INDEX, Term.PATIENCE)) {
+                Map<Long, DeathRun> runs = newRuns(job.snapshot());
+                if (runs.size() > 1) {
+                    List<DeathShard> merged = new DeathMerge(term, job).of(DeathRun.shardsOf(runs.values()));
+                    job.await(job.record(new DeathsMerged(job.pin(), List.copyOf(runs.keySet()), false, merged)));
+                }
+            }
+        });
+    }
+
+    /** One that somebody waits for folds every death. */
+    public void review(Effort effort) {
+        reviews.run(() -> {
+            long oldEnough = term.scheduler().nowMillis()
+                    - term.state().header().retention().eraseSeconds() * 1000 / FOLDS_PER_ERASURE;
+            Collection<DeathRun> runs = runsOf(term.state()).values();
+            boolean all = effort != Effort.BACKGROUND
+                    || runs.stream().mapToLong(DeathRun::deaths).sum()
+                            <= term.settings().taskRows() / SHARE_OF_TASK_ROWS_ALWAYS_FOLDED
+                    || runs.stream().anyMatch(run -> run.sinceMillis() <= oldEnough);
+            try {
+                long through = merges.call(() -> inReview = term.state().instant());
+                List<Long> worthFolding = merge(through, all, effort);
+                fold(worthFolding, effort);
+                if (all && !worthFolding.isEmpty()) {
+                    merge(through, true, effort);
+                }
+            } finally {
+                inReview = 0;
+            }
+        });
+    }
+
+    /** Brings the vectors of these files as far as the log is, but for those that cannot be read. */
+    public void foldNow(List<Long> fileIds) {
+        reviews.run(() -> fold(fileIds, Effort.REQUESTED));
+    }
+
+    private static NavigableMap<Long, DeathRun> runsOf(TableState state) {
+        return state.tail().log().runs();
+    }
+
+    private Map<Long, DeathRun> newRuns(TableState state) {
+        Map<Long, DeathRun> chosen = new TreeMap<>();
+        long deaths = 0;
+        for (var run : runsOf(state).tailMap(inReview, false).descendingMap().entrySet()) {
+            boolean alike =
+                    chosen.size() < RUNS_PER_MERGE - 1 || run.getValue().deaths() <= GROWTH_OF_NEW_RUNS * deaths;
+            if (run.getValue().reviewed() || !alike) {
+                break;
+            }
+            chosen.put(run.getKey(), run.getValue());
+            deaths += run.getValue().deaths();
+        }
+        return chosen;
+    }
+
+    private static Map<Long, DeathRun> toReview(TableState state, long through, boolean all) {
+        Map<Long, DeathRun> chosen = new TreeMap<>();
+        long deaths = 0;
+        for (var run : runsOf(state).headMap(through, true).descendingMap().entrySet()) {
+            if (!all && run.getValue().reviewed() && run.getValue().deaths() > GROWTH_OF_REVIEWED_RUNS * deaths) {
+                break;
+            }
+            chosen.put(run.getKey(), run.getValue());
+            deaths += run.getValue().deaths();
+        }
+        return chosen;
+    }
+
+    /** Returns the files that are worth folding. */
+    private List<Long> merge(long through, boolean all, Effort effort) {
+        if (toReview(term.state(), through, all).isEmpty()) {
+            return List.of();
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, effort.patience())) {
+            Map<Long, DeathRun> runs = toReview(job.snapshot(), through, all);
+            MergeDeaths.Done done = new DeathMerge(term, job).review(DeathRun.shardsOf(runs.values()), all);
+            job.await(job.record(new DeathsMerged(job.pin(), List.copyOf(runs.keySet()), true, done.shards())));
+            return done.worthFolding();
+        }
+    }
+
+    private void fold(List<Long> fileIds, Effort effort) {
+        if (fileIds.isEmpty()) {
+            return;
+        }
+        unreadable.passOver(() -> {
+            try (Job job = Job.pinned(term, Pin.Kind.SETTLE, effort.patience())) {
+                TableState state = job.snapshot();
+                DeathLog log = state.tail().log();
+                List<DataFile> files = fileIds.stream()
+                        .filter(state::retains)
+                        .map(id -> Objects.requireNonNull(state.file(id)))
+                        .filter(file ->
+                                file.foldedThrough() < log.through() && log.settledThrough(file) >= log.through())
+                        .filter(file -> !unreadable.has(file))
+                        .toList();
+                long rows = files.stream().mapToLong(DataFile::rows).sum();
+                TaskGroup group = new TaskGroup(Lane.UPKEEP);
+                job.awaitAll(Groups.ofRows(files, term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
+                        .map(some -> job.run(
+                                        new FoldDeaths(
+                                                state.schema().keyColumns(),
+                                                some,
+                                                LoggedDeaths.of(log, some),
+                                                job.output()),
+                                        group)
+                                .thenCompose(vectors -> job.record(new VectorsGrown(
+                                        job.pin(),
+                                        log.through(),
+                                        some.stream().map(DataFile::id).toList(),
+                                        vectors.byFile()))))
+                        .toList());
+            }
+        });
+    }
+}

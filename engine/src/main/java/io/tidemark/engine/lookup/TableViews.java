@@ -1,0 +1,82 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.Fanout;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.TailLoader;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Makes the views of one table on a server, and holds the tail that they share. */
+final class TableViews {
+    private final Readers readers;
+    private final Fanout fanout;
+    private final TableSource source;
+    private final Recovery recovery;
+    private final TailLoader tailLoader;
+    private final RollingTail tail;
+    private final long mostTailKeys;
+
+    TableViews(NodeContext context, Readers readers, TableSource source, Recovery recovery) {
+        this.readers = readers;
+        this.fanout = new Fanout(context.scheduler(), context.store());
+        this.source = source;
+        this.recovery = recovery;
+        this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
+        this.tail = new RollingTail(tailLoader, context.scheduler());
+        this.mostTailKeys = context.settings().tailHeapKeys();
+    }
+
+    /** The view has a newer state if settling has overtaken this one. */
+    TableView at(TableState state, long instant) {
+        TableState first = state.tail().keyCount() > mostTailKeys ? settled(state, instant, false) : state;
+        TableView view = TableView.of(readers, fanout, tail, mostTailKeys, first, instant);
+        while (view == null) {
+            view = TableView.of(readers, fanout, tail, mostTailKeys, source.fresh(), instant);
+        }
+        return view;
+    }
+
+    /**
+     * A state that is settled through the instant, if that can be had in a moment. Its rows then need no key to be known live.
+     *
+     * @param atAnyCost also if settling has to read the table's keys
+     */
+    TableState settled(TableState state, long instant, boolean atAnyCost) {
+        return state.tail().unsettledBy(instant) && source.settle(instant, atAnyCost) ? source.fresh() : state;
+    }
+
+    /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */
+    <T> T recovering(TableState first, long instant, Function<TableView, T> work) {
+        TableState state = first;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return work.apply(at(state, instant));
+            } catch (DamagedObjectException damage) {
+                if (attempt == ResumingRows.MAX_ATTEMPTS) {
+                    throw damage;
+                }
+                state = recovery.after(damage, state, instant);
+            }
+        }
+    }
+
+    /** Begins to read the keys of these commits. */
+    void expect(List<Change> unconfirmed) {
+        unconfirmed.stream()
+                .flatMap(change -> change instanceof Committed commit ? commit.parts().stream() : Stream.empty())
+                .map(Part::keys)
+                .filter(Objects::nonNull)
+                .limit(TailLoader.MOST_EXPECTED)
+                .forEach(tailLoader::expect);
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.run.HashProbe;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one round needs of a record-key index: the runs that have rows to which its writes may apply. */
+final class IndexShare {
+    /** Workers keep the files of a run that has more than one for this many of a small run's rows: 1,024 by default. */
+    private static final int SMALL_RUN_ROWS_PER_FILE_SENT = 256;
+
+    private record Wanted(
+            Run run, long lastFileId, @Nullable RunFiles files) {}
+
+    private final TableState state;
+    private final List<Wanted> runs = new ArrayList<>();
+    private final Map<Slice, RunFiles> largeFiles = new ConcurrentHashMap<>();
+
+    IndexShare(TableState state, @Nullable Index index, Window window, Settings settings) {
+        this.state = state;
+        for (StoredRun stored :
+                index == null ? List.<StoredRun>of() : index.coverage().runs().values()) {
+            Run run = stored.run();
+            RunFiles files = run.fileIds().length > Math.max(2, settings.smallRunRows() / SMALL_RUN_ROWS_PER_FILE_SENT)
+                    ? null
+                    : filesOf(run);
+            long[] ids = files == null ? run.fileIds() : files.ids();
+            if (Arrays.stream(ids)
+                    .anyMatch(id -> id != Run.DROPPED && window.appliesAfter(id) != Window.NO_WRITE_APPLIES)) {
+                runs.add(new Wanted(run, Arrays.stream(ids).max().orElseThrow(), files));
+            }
+        }
+    }
+
+    /** A hash index on the record key that covers every file or has it as debt. */
+    static @Nullable Index usable(TableState state) {
+        return onKey(state)
+                .filter(index -> index.maintained() && index.backfill().finished())
+                .findFirst()
+                .orElse(null);
+    }
+
+    static Stream<Index> onKey(TableState state) {
+        return state.indexes().values().stream()
+                .filter(index ->
+                        index.spec().layout() == Layout.HASH && index.spec().encodesKeyOf(state.schema()));
+    }
+
+    List<SettleRange.ProbedRun> in(HashRange range, boolean withAllFiles) {
+        return runs.stream()
+                .map(wanted -> {
+                    Slice name = wanted.run().shards().getFirst().slice();
+                    RunFiles files = wanted.files() == null && withAllFiles
+                            ? largeFiles.computeIfAbsent(name, _ -> filesOf(wanted.run()))
+                            : wanted.files();
+                    return new SettleRange.ProbedRun(
+                            name,
+                            wanted.lastFileId(),
+                            wanted.files() == null,
+                            files,
+                            HashProbe.shardsIn(wanted.run(), range));
+                })
+                .filter(run -> !run.shards().isEmpty())
+                .toList();
+    }
+
+    /** A removed file is read only at instants before its removal. A file that is left out once is never wanted again. */
+    private RunFiles filesOf(Run run) {
+        return RunFiles.of(run.retaining(id -> state.retains(id)
+                && state.file(id) instanceof DataFile file
+                && state.tail().log().settledThrough(file) < file.removedAt() - 1));
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.engine.build.Builds;
+import io.tidemark.engine.job.Term;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.change.IndexDropped;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+
+/** Gives a large keyed table that takes writes a record-key index of its own, for as long as its owner has made none. */
+public record KeyIndexing(Term term, Builds builds) {
+    public static final String NAME = "tidemark_key";
+
+    /** Returns whether it planned the index. One that has failed is not tried again until it is dropped. */
+    boolean begin() {
+        TableState state = term.state();
+        boolean wanted = state.files().live().rows() >= term.settings().keyIndexRows()
+                && state.findIndex(NAME).isEmpty()
+                && IndexShare.onKey(state).noneMatch(Index::maintained);
+        if (wanted) {
+            List<String> key =
+                    state.schema().keyColumns().stream().map(Column::name).toList();
+            builds.plan(new IndexPlanned(term.scheduler().uniqueName(), NAME, key, Layout.HASH, 0));
+        }
+        return wanted;
+    }
+
+    public void dropIfReplaced() {
+        TableState state = term.state();
+        if (IndexShare.onKey(state)
+                .anyMatch(index -> index.ready() && !index.name().equals(NAME))) {
+            IndexShare.onKey(state)
+                    .filter(index -> index.name().equals(NAME))
+                    .forEach(index -> term.record(new IndexDropped(index.id())));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.engine.job.Groups;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.PartKeys;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
+import io.tidemark.timeline.state.TailCommit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one round of settling does, worked out from a state alone. With a record-key index that takes time in step with the new files.
+ *
+ * @param keys of each of the window's parts
+ * @param sifted the files whose keys must be read
+ * @param behind the ids of those that would have to be, and cannot
+ */
+record RoundPlan(
+        long through,
+        Window window,
+        List<KeysRef> keys,
+        @Nullable Index index,
+        List<DataFile> sifted,
+        List<Long> behind) {
+    /** Every task of a round names all its parts. */
+    private static final int MOST_COMMITS = 20_000;
+
+    static RoundPlan of(TableState state, long mostKeys, Predicate<DataFile> readable) {
+        Tail tail = state.tail();
+        DeathLog log = tail.log();
+        long through = reach(state, mostKeys);
+        Predicate<DataFile> unsettled =
+                file -> !tail.between(log.settledThrough(file), Math.min(through, file.removedAt() - 1))
+                        .isEmpty();
+        Index index = IndexShare.usable(state);
+        Map<Boolean, List<DataFile>> uncovered = (index == null
+                        ? state.retainedFiles()
+                        : retained(state, index.coverage().debt()))
+                .filter(file -> unsettled.test(file) && !isNewCommits(tail, file))
+                .collect(Collectors.groupingBy(readable::test));
+        List<Long> behind = uncovered.getOrDefault(false, List.of()).stream()
+                .map(DataFile::id)
+                .toList();
+
+        List<DataFile> newFiles = addedAfter(state, log.through());
+        Map<Long, Long> exceptions = new TreeMap<>();
+        Stream.concat(
+                        retained(state, log.behind().keySet()),
+                        newFiles.stream().filter(file -> !isNewCommits(tail, file)))
+                .forEach(file -> exceptions.put(file.id(), log.settledThrough(file)));
+        behind.forEach(id -> exceptions.put(id, Window.NO_WRITE_APPLIES));
+
+        long firstNewFile = newFiles.isEmpty()
+                ? state.files().nextId()
+                : newFiles.getFirst().id();
+        List<PartKeys> parts = tail.keysBetween(exceptions.values().stream().reduce(log.through(), Math::min), through);
+        return new RoundPlan(
+                through,
+                new Window(
+                        state.paths(), place(parts, newFiles, firstNewFile), log.through(), firstNewFile, exceptions),
+                parts.stream().map(PartKeys::keys).toList(),
+                index,
+                uncovered.getOrDefault(true, List.of()),
+                behind);
+    }
+
+    long keyCount() {
+        return keys.stream().mapToLong(KeysRef::count).sum();
+    }
+
+    /** The window's keys, in consecutive groups of about this many. */
+    List<List<DealKeys.Stretch>> stretches(int keysPerTask, long partsPerTask) {
+        List<DealKeys.Stretch> all = new ArrayList<>();
+        for (int number = 0; number < keys.size(); number++) {
+            KeysRef set = keys.get(number);
+            for (int from = 0; from < set.count(); from += keysPerTask) {
+                all.add(new DealKeys.Stretch(
+                        number, window.parts().get(number), set, from, Math.min(set.count(), from + keysPerTask)));
+            }
+        }
+        return Groups.packed(
+                all, stretch -> Math.max((double) (stretch.to() - stretch.from()) / keysPerTask, 1.0 / partsPerTask));
+    }
+
+    /** Such a file has exactly the keys of its part, so it is settled without being read. */
+    private static boolean isNewCommits(Tail tail, DataFile file) {
+        return file.addedAt() > tail.log().through() && tail.commits().containsKey(file.addedAt());
+    }
+
+    private static Stream<DataFile> retained(TableState state, Set<Long> ids) {
+        return ids.stream().filter(state::retains).map(id -> Objects.requireNonNull(state.file(id)));
+    }
+
+    private static List<DataFile> addedAfter(TableState state, long instant) {
+        List<DataFile> files = new ArrayList<>();
+        for (DataFile file : state.files().byId().descendingMap().values()) {
+            if (file.addedAt() <= instant) {
+                break;
+            }
+            files.add(Objects.requireNonNull(state.file(file.id())));
+        }
+        return files.reversed();
+    }
+
+    /** Ids ascend with the instant and the part. */
+    private static List<Window.Part> place(List<PartKeys> parts, List<DataFile> newFiles, long firstNewFile) {
+        List<Window.Part> placed = new ArrayList<>();
+        int next = 0;
+        for (PartKeys part : parts) {
+            while (next < newFiles.size() && newFiles.get(next).compareWith(part) < 0) {
+                next++;
+            }
+            boolean rows = next < newFiles.size() && newFiles.get(next).compareWith(part) == 0;
+            long afterEarlier =
+                    next == 0 ? firstNewFile : newFiles.get(next - 1).id() + 1;
+            placed.add(new Window.Part(part.instant(), rows ? newFiles.get(next).id() : afterEarlier, rows));
+        }
+        return placed;
+    }
+
+    /** At least one commit. */
+    private static long reach(TableState state, long mostKeys) {
+        long settled = state.tail().log().through();
+        long keys = 0;
+        int commits = 0;
+        for (TailCommit commit : state.tail().between(settled, state.instant())) {
+            keys += commit.keyCount();
+            if (++commits > MOST_COMMITS || (keys > mostKeys && commits > 1)) {
+                return commit.instant() - 1;
+            }
+        }
+        return state.instant();
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.ReadCache;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.run.ShardAddress;
+import io.tidemark.format.vector.DeathShard;
+import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.store.Slice;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows that a round's writes in one range of hashes supersede: among the writes themselves, among the sifted rows, and
+ * through the record-key index. The index has only hashes, so its hits are logged in doubt, and no data file is read.
+ *
+ * @param kept holds the range. The same worker gets it in every round, and keeps that part of the index on its disk.
+ */
+public record SettleRange(
+        Window window, HashRange kept, List<Slice> writes, List<Slice> sifted, List<ProbedRun> runs, Output output)
+        implements Task<SettleRange.Done> {
+    private static final int PARALLEL_READS = 16;
+
+    /**
+     * @param firstShard names the run
+     * @param files null if the run is large, and the worker is expected to have kept them
+     */
+    record ProbedRun(
+            Slice firstShard,
+            long lastFileId,
+            boolean large,
+            @Nullable RunFiles files,
+            List<ShardAddress> shards) {}
+
+    /** @param lacksFiles nothing was done, and the task is to be sent again with the files of all its runs */
+    record Done(List<DeathShard> deaths, boolean lacksFiles) {}
+
+    private record FilesKey(Slice origin) implements CacheKey {}
+
+    @Override
+    public Done run(NodeContext node) {
+        List<RunFiles> files = runs.stream()
+                .map(run -> filesOf(run, node.cache()))
+                .filter(Objects::nonNull)
+                .toList();
+        if (files.size() < runs.size()) {
+            return new Done(List.of(), true);
+        }
+        DigestRows all = new DigestRows();
+        node.scheduler()
+                .map(writes, PARALLEL_READS, slice -> Dealt.read(slice, node))
+                .forEach(all::addAll);
+        DigestRows sorted = writes.size() == 1 ? all : all.sorted();
+        DeathWriter deaths = new DeathWriter(node.store(), output.names(node, "deaths"));
+        supersedeEachOther(sorted, deaths);
+        for (List<Slice> some : Groups.ofSize(sifted, PARALLEL_READS)) {
+            node.scheduler()
+                    .map(some, PARALLEL_READS, slice -> Dealt.read(slice, node))
+                    .forEach(rows -> supersedeSifted(sorted, rows, deaths));
+        }
+        if (!runs.isEmpty()) {
+            new IndexSearch(node, window, kept, sorted).find(runs, files, deaths);
+        }
+        return new Done(deaths.finish(), false);
+    }
+
+    @Override
+    public Class<Done> resultType() {
+        return Done.class;
+    }
+
+    private static @Nullable RunFiles filesOf(ProbedRun run, ReadCache cache) {
+        return run.files() == null ? cache.ifPresent(new FilesKey(run.firstShard())) : keep(run, run.files(), cache);
+    }
+
+    private static RunFiles keep(ProbedRun run, RunFiles files, ReadCache cache) {
+        if (run.large()) {
+            cache.put(new FilesKey(run.firstShard()), files, files.memoryBytes());
+        }
+        return files;
+    }
+
+    private void supersedeEachOther(DigestRows sorted, DeathWriter deaths) {
+        for (int from = 0, to; from < sorted.size(); from = to) {
+            to = sorted.endOfDigest(from);
+            for (int write = from; write + 1 < to; write++) {
+                window.supersede(sorted.value(write), sorted.value(write + 1), deaths);
+            }
+        }
+    }
+
+    private void supersedeSifted(DigestRows sorted, DigestRows rows, DeathWriter deaths) {
+        for (int row = 0; row < rows.size(); row++) {
+            long hash = rows.key(row);
+            for (int from = sorted.firstFrom(hash), to; from < sorted.size() && sorted.key(from) == hash; from = to) {
+                to = sorted.endOfDigest(from);
+                long instant = window.deathOf(rows.value(row), sorted, from, to);
+                if (instant > 0 && sorted.digest(from).equals(rows.digest(row))) {
+                    deaths.add(rows.value(row), instant, KeyDigest.NONE);
+                }
+            }
+        }
+    }
+}

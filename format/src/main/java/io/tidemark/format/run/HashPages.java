@@ -1,0 +1,128 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.format.key.KeyHash;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Some blocks of a hash shard, cut finer: a page is a few groups, about what a disk reads at once. The pages' first hashes
+ * and checksums stay in memory, so a probe reads one page, and its bytes may lie anywhere.
+ */
+final class HashPages {
+    private static final int GROUPS_PER_PAGE = 8;
+    private static final int MOST_GAP_PAGES = 4;
+    private static final int MOST_PAGES_PER_READ = 64;
+    private static final long HASH_MASK = (1L << KeyHash.BITS) - 1;
+
+    /** Gives bytes by their offset from the first block's start. */
+    interface Source {
+        void read(int offset, byte[] target, int length) throws IOException;
+    }
+
+    private final long[] firstHashes;
+    private final short[] entries;
+    private final int[] starts;
+    private final int[] checksums;
+
+    /** {@code bytes} are the checked blocks from one up to another. */
+    HashPages(byte[] bytes, Directory directory, int fromBlock, int toBlock) {
+        int pageEntries = GROUPS_PER_PAGE * Bits.GROUP;
+        int pages = IntStream.range(fromBlock, toBlock)
+                .map(block -> (directory.entries(block) + pageEntries - 1) / pageEntries)
+                .sum();
+        firstHashes = new long[pages];
+        entries = new short[pages];
+        starts = new int[pages + 1];
+        int page = 0;
+        for (int block = fromBlock; block < toBlock; block++) {
+            int at = directory.start(block) - directory.start(fromBlock);
+            for (int left = directory.entries(block); left > 0; left -= entries[page++]) {
+                starts[page] = at;
+                firstHashes[page] = firstHash(bytes, at);
+                entries[page] = (short) Math.min(left, pageEntries);
+                for (int rest = entries[page]; rest > 0; rest -= Bits.GROUP) {
+                    at = endOfGroup(bytes, at, Math.min(rest, Bits.GROUP));
+                }
+            }
+        }
+        starts[pages] = directory.start(toBlock) - directory.start(fromBlock);
+        checksums = new int[pages];
+        Arrays.setAll(checksums, i -> Envelope.checksum(bytes, starts[i], starts[i + 1] - starts[i]));
+    }
+
+    /** Gives the entries of {@code hashes[from, to)}, which ascend strictly. Throws if the source's bytes have changed. */
+    void find(long[] hashes, int from, int to, Source source, HashProbe.Hits hits) throws IOException {
+        int[] firstPages = new int[to - from];
+        for (int i = 0, page = 0; i < firstPages.length; i++) {
+            long hash = hashes[from + i];
+            // The entries of a hash may begin at the end of the page before.
+            page = Math.max(page, Search.first(page, firstHashes.length, next -> firstHashes[next] >= hash) - 1);
+            firstPages[i] = page;
+        }
+        byte[] buffer = {};
+        int readFrom = 0;
+        int readTo = 0;
+        int checked = -1;
+        for (int i = 0; i < firstPages.length; i++) {
+            long hash = hashes[from + i];
+            for (int page = firstPages[i]; page < firstHashes.length && firstHashes[page] <= hash; page++) {
+                if (page < readFrom || page >= readTo) {
+                    readFrom = page;
+                    readTo = endOfRead(page, firstPages, i + 1);
+                    int length = starts[readTo] - starts[page];
+                    buffer = buffer.length < length + Bits.PADDING ? new byte[length + Bits.PADDING] : buffer;
+                    source.read(starts[page], buffer, length);
+                    checked = -1;
+                }
+                int start = starts[page] - starts[readFrom];
+                if (page != checked
+                        && Envelope.checksum(buffer, start, starts[page + 1] - starts[page]) != checksums[page]) {
+                    throw new IOException("A copy of an index's page has changed");
+                }
+                checked = page;
+                search(buffer, start, entries[page], hash, from + i, hits);
+            }
+        }
+    }
+
+    private static int endOfRead(int page, int[] firstPages, int nextProbe) {
+        int last = page;
+        for (int i = nextProbe;
+                i < firstPages.length
+                        && firstPages[i] - last <= MOST_GAP_PAGES
+                        && firstPages[i] - page < MOST_PAGES_PER_READ;
+                i++) {
+            last = Math.max(last, firstPages[i]);
+        }
+        return last + 1;
+    }
+
+    private static void search(byte[] bytes, int start, int entries, long hash, int probe, HashProbe.Hits hits) {
+        int at = start;
+        for (int left = entries; left > 0 && firstHash(bytes, at) <= hash; left -= Bits.GROUP) {
+            int count = Math.min(left, Bits.GROUP);
+            int next = endOfGroup(bytes, at, count);
+            if (left == count || firstHash(bytes, next) >= hash) {
+                int gaps = at + HashCuts.BYTES;
+                long found = firstHash(bytes, at);
+                for (int entry = 0; entry < count && found <= hash; entry++) {
+                    found += Bits.get(bytes, gaps, entry);
+                    if (found == hash) {
+                        hits.accept(probe, Bits.get(bytes, Bits.skipGroup(bytes, gaps, count), entry));
+                    }
+                }
+            }
+            at = next;
+        }
+    }
+
+    private static int endOfGroup(byte[] bytes, int start, int count) {
+        return Bits.skipGroup(bytes, Bits.skipGroup(bytes, start + HashCuts.BYTES, count), count);
+    }
+
+    private static long firstHash(byte[] bytes, int group) {
+        return Bits.getLong(bytes, group) & HASH_MASK;
+    }
+}

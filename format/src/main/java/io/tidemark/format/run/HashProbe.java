@@ -1,0 +1,158 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Looks many hashes up in the shards of a hash run, by way of a worker's {@link IndexCopies}. */
+public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache, IndexCopies copies) {
+    private static final int PARALLEL_DIRECTORIES = 32;
+
+    /** About 13 MB. Stretches begin at multiples of this, so most copies outlast a change of the worker's range. */
+    private static final int STRETCH_BLOCKS = 1024;
+
+    private static final int MOST_GAP_BLOCKS = 16;
+
+    /** Takes an entry that has the hash with this index. It may come twice. */
+    public interface Hits {
+        void accept(int probe, long ordinal);
+    }
+
+    /** The probes of one stretch of blocks. */
+    public interface Step {
+        void run(Hits hits);
+    }
+
+    private record Blocks(ShardReader shard, int from, int to) {
+        Slice slice() {
+            return shard.slice().slice(shard.directory().start(from), shard.bytesOf(from, to));
+        }
+
+        /** The index of the first hash that may be here. */
+        int firstProbe(long[] hashes) {
+            long floor = HashCuts.hash(shard.directory().floor(from));
+            return Search.first(0, hashes.length, i -> hashes[i] >= floor);
+        }
+
+        int endProbe(long[] hashes) {
+            long ceiling = HashCuts.hash(shard.directory().floor(to));
+            return Search.first(0, hashes.length, i -> hashes[i] > ceiling);
+        }
+    }
+
+    /** The shards that may have hashes of the range. */
+    public static List<ShardAddress> shardsIn(Run run, HashRange range) {
+        return run.shards().stream()
+                .filter(shard -> shard.entries() > 0
+                        && HashCuts.hash(shard.first()) < range.to()
+                        && HashCuts.hash(shard.last()) >= range.from())
+                .map(Shard::address)
+                .toList();
+    }
+
+    /**
+     * Divides the probes into steps that can run side by side.
+     *
+     * @param kept holds all the hashes, and is all that is worth a copy
+     * @param hashes ascend strictly
+     */
+    public List<Step> plan(List<ShardAddress> shards, HashRange kept, long[] hashes) {
+        List<Step> steps = new ArrayList<>();
+        for (ShardReader shard : scheduler.map(
+                shards,
+                PARALLEL_DIRECTORIES,
+                address -> ShardReader.open(store, cache, RunLimits.DEFAULT, Layout.HASH, address))) {
+            int end = endBlock(shard, kept.to() - 1);
+            for (int from = firstBlock(shard, kept.from()), to; from < end; from = to) {
+                to = Math.min(end, (from / STRETCH_BLOCKS + 1) * STRETCH_BLOCKS);
+                Blocks stretch = new Blocks(shard, from, to);
+                if (stretch.firstProbe(hashes) < stretch.endProbe(hashes)) {
+                    steps.add(hits -> find(stretch, hashes, hits));
+                }
+            }
+        }
+        return steps;
+    }
+
+    private void find(Blocks stretch, long[] hashes, Hits hits) {
+        if (stretch.shard().inMemory()) {
+            findInStore(stretch, hashes, hits);
+            return;
+        }
+        IndexCopies.Copy copy = copies.find(stretch.slice());
+        if (copy != null) {
+            try {
+                copy.pages()
+                        .find(hashes, stretch.firstProbe(hashes), stretch.endProbe(hashes), copy.bytes()::read, hits);
+                return;
+            } catch (IOException lost) {
+                copies.drop(stretch.slice());
+            }
+        }
+        List<Blocks> reads = readsFor(stretch, hashes);
+        if (!copies.claim(stretch.slice(), reads.size())) {
+            reads.forEach(blocks -> findInStore(blocks, hashes, hits));
+            return;
+        }
+        try {
+            Loaded loaded = findInStore(stretch, hashes, hits);
+            copies.keep(stretch.slice(), loaded.pages(), loaded.bytes());
+        } catch (RuntimeException e) {
+            copies.drop(stretch.slice());
+            throw e;
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Loaded(HashPages pages, byte[] bytes) {}
+
+    private Loaded findInStore(Blocks blocks, long[] hashes, Hits hits) {
+        Directory directory = blocks.shard().directory();
+        ShardReader.Chunk chunk = blocks.shard().read(store, blocks.from(), blocks.to());
+        byte[] bytes = blocks.shard().inMemory()
+                ? Arrays.copyOfRange(chunk.bytes(), directory.start(blocks.from()), directory.start(blocks.to()))
+                : chunk.bytes();
+        HashPages pages = new HashPages(bytes, directory, blocks.from(), blocks.to());
+        try {
+            pages.find(
+                    hashes,
+                    blocks.firstProbe(hashes),
+                    blocks.endProbe(hashes),
+                    Scratch.IN_HEAP.keep(bytes)::read,
+                    hits);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Loaded(pages, bytes);
+    }
+
+    /** The blocks that can hold the hashes. Near ones share a request. */
+    private static List<Blocks> readsFor(Blocks stretch, long[] hashes) {
+        List<Blocks> reads = new ArrayList<>();
+        for (int i = stretch.firstProbe(hashes), end = stretch.endProbe(hashes); i < end; i++) {
+            int from = Math.max(stretch.from(), firstBlock(stretch.shard(), hashes[i]));
+            int to = Math.min(stretch.to(), endBlock(stretch.shard(), hashes[i]));
+            if (!reads.isEmpty() && from <= reads.get(reads.size() - 1).to() + MOST_GAP_BLOCKS) {
+                from = reads.remove(reads.size() - 1).from();
+            }
+            reads.add(new Blocks(stretch.shard(), from, to));
+        }
+        return reads;
+    }
+
+    private static int firstBlock(ShardReader shard, long hash) {
+        return shard.directory().firstBlockFrom(HashCuts.cut(hash, 0));
+    }
+
+    private static int endBlock(ShardReader shard, long hash) {
+        Directory directory = shard.directory();
+        return Search.first(0, directory.blocks(), block -> HashCuts.hash(directory.floor(block)) > hash);
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.Slice;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's copies of the stretches of hash shards that it probes again and again. A stretch is copied once its reads have
+ * cost as much as the copy will, so a table with few writes copies nothing. Safe to share.
+ */
+public final class IndexCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexCopies.class);
+
+    /** A request costs about as much as moving this many bytes. */
+    private static final long BYTES_PER_REQUEST = 4 << 20;
+
+    private static final Duration LONGEST_IDLE = Duration.ofMinutes(10);
+
+    /** A busier copy never gives way, or an index that does not fit would be copied anew in every round. */
+    private static final Duration IDLE_ENOUGH_TO_GIVE_WAY = Duration.ofSeconds(30);
+
+    record Copy(HashPages pages, Scratch.Kept bytes) {}
+
+    private static final class Use {
+        long requests;
+        long usedNanos;
+        boolean claimed;
+
+        @Nullable
+        Copy copy;
+    }
+
+    private final Scratch scratch;
+    private final long budgetBytes;
+    private final Scheduler scheduler;
+    /** The least recently used first. */
+    private final Map<Slice, Use> uses = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final AtomicBoolean warned = new AtomicBoolean();
+    private long usedBytes;
+
+    public IndexCopies(Scratch scratch, long budgetBytes, Scheduler scheduler) {
+        this.scratch = scratch;
+        this.budgetBytes = budgetBytes;
+        this.scheduler = scheduler;
+    }
+
+    public synchronized long usedBytes() {
+        return usedBytes;
+    }
+
+    /** Nobody tells a worker that a run was merged, or that its range has gone to another. */
+    public synchronized void forgetUnused() {
+        evict(LONGEST_IDLE, -1);
+    }
+
+    synchronized @Nullable Copy find(Slice stretch) {
+        return use(stretch).copy;
+    }
+
+    /** Counts the requests that a probe would take with no copy. If this returns true, {@link #keep} or {@link #drop} must follow. */
+    synchronized boolean claim(Slice stretch, int requests) {
+        Use use = use(stretch);
+        use.requests += requests;
+        if (use.claimed || use.requests * BYTES_PER_REQUEST < stretch.length()) {
+            return false;
+        }
+        evict(IDLE_ENOUGH_TO_GIVE_WAY, budgetBytes - stretch.length());
+        use.claimed = usedBytes + stretch.length() <= budgetBytes;
+        usedBytes += use.claimed ? stretch.length() : 0;
+        return use.claimed;
+    }
+
+    void keep(Slice stretch, HashPages pages, byte[] bytes) {
+        try {
+            Copy copy = new Copy(pages, scratch.keep(bytes));
+            synchronized (this) {
+                Use use = use(stretch);
+                if (use.claimed && use.copy == null) {
+                    use.copy = copy;
+                    return;
+                }
+            }
+            copy.bytes().free();
+        } catch (IOException e) {
+            drop(stretch);
+            if (warned.compareAndSet(false, true)) {
+                LOG.warn("Cannot keep a copy of the record-key index, so settling reads the store: {}", e.toString());
+            }
+        }
+    }
+
+    synchronized void drop(Slice stretch) {
+        Use use = uses.remove(stretch);
+        if (use != null) {
+            release(stretch, use);
+        }
+    }
+
+    private Use use(Slice stretch) {
+        Use use = uses.computeIfAbsent(stretch, unused -> new Use());
+        use.usedNanos = scheduler.nanoTime();
+        return use;
+    }
+
+    private void evict(Duration idle, long downToBytes) {
+        for (var oldest = uses.entrySet().iterator(); usedBytes > downToBytes && oldest.hasNext(); ) {
+            Map.Entry<Slice, Use> next = oldest.next();
+            if (scheduler.since(next.getValue().usedNanos).compareTo(idle) < 0) {
+                return;
+            }
+            release(next.getKey(), next.getValue());
+            oldest.remove();
+        }
+    }
+
+    private void release(Slice stretch, Use use) {
+        usedBytes -= use.claimed ? stretch.length() : 0;
+        if (use.copy != null) {
+            use.copy.bytes().free();
+        }
+    }
+}

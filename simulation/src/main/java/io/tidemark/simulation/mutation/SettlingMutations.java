@@ -1,0 +1,122 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules of settling, of the log of deaths and of folding. */
+final class SettlingMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "settle-snapshot",
+                    "A settling round advances only the files in its snapshot",
+                    "Advance every file",
+                    new Edit("DeathLog", "file.id() < fileIds ?", "true ?")),
+            new Mutation(
+                    "settle-removed",
+                    "That snapshot includes removed but retained files",
+                    "Read the keys of only the latest files",
+                    new Edit(
+                            "RoundPlan",
+                            "index == null ? state.retainedFiles()",
+                            "index == null ? state.filesAt(state.instant())")),
+            new Mutation(
+                    "probe-removed",
+                    "So does the share of the record-key index that it probes",
+                    "Leave out the entries of every removed file",
+                    new Edit(
+                            "IndexShare",
+                            "state.tail().log().settledThrough(file) < file.removedAt() - 1",
+                            "!file.removed()")),
+            new Mutation(
+                    "settle-round",
+                    "The writes of one round supersede each other",
+                    "Look only for older rows",
+                    new Edit("SettleRange", "supersedeEachOther(sorted, deaths);", "")),
+            new Mutation(
+                    "settle-part",
+                    "So do those of one part, of which only the last goes on",
+                    "Drop the others with no death",
+                    new Edit("DealKeys", "&& part.newRows()", "&& false")),
+            new Mutation(
+                    "settle-debt",
+                    "Settling reads the keys of the record-key index's debt",
+                    "Trust the index for those files too",
+                    new Edit("RoundPlan", "retained(state, index.coverage().debt())", "Stream.<DataFile>empty()")),
+            new Mutation(
+                    "settle-late",
+                    "A file that compaction added since the last round meets the writes that it missed",
+                    "Treat it as the file of a new commit",
+                    new Edit(
+                            "Window",
+                            "exceptions.isEmpty() ? usual : exceptions.getOrDefault(fileId, usual)",
+                            "usual")),
+            new Mutation(
+                    "settle-behind",
+                    "A round does not advance a file that it could not read",
+                    "Advance that file too",
+                    new Edit("DeathLog", "behind.getOrDefault(file.id(), through)", "through")),
+            new Mutation(
+                    "behind-tail",
+                    "The tail keeps the keys that such a file needs",
+                    "Forget them with the round",
+                    new Edit("DeathLog", "behind.values().stream().reduce(floor, Math::min)", "floor")),
+            new Mutation(
+                    "sifted-key",
+                    "A row whose key was read dies only by that key",
+                    "Go by its hash",
+                    new Edit("SettleRange", "&& sorted.digest(from).equals(rows.digest(row))", "")),
+            new Mutation(
+                    "doubt",
+                    "A hit of the record-key index is logged in doubt",
+                    "Log it as certain",
+                    new Edit(
+                            "IndexSearch",
+                            "found.add(address, instant, writes.digest(from));",
+                            "found.add(address, instant, io.tidemark.format.key.KeyDigest.NONE);")),
+            new Mutation(
+                    "doubt-key",
+                    "A lookup reads the key of a row in doubt",
+                    "Take such a row for live",
+                    new Edit("FileCheck", "tail != null || doubts.containsKey(position)", "tail != null")),
+            new Mutation(
+                    "hot-key",
+                    "A worker skips a hot key's old rows only for a write that a recorded round has settled",
+                    "Skip them after a round that failed too",
+                    new Edit("HotKeys", "&& last.instant() <= window.settledThrough()", "")),
+            new Mutation(
+                    "vector-union",
+                    "Vectors only grow, by union",
+                    "Replace a vector with the new deaths",
+                    new Edit(
+                            "FileCheck",
+                            "return folded.union(found());",
+                            "return found().size() > folded.size() ? found() : folded.union(found());")),
+            new Mutation(
+                    "review-removed",
+                    "A review keeps the deaths that retained instants need",
+                    "Drop those of every removed file",
+                    new Edit(
+                            "MergeDeaths",
+                            "instant >= limits.before()[file]",
+                            "limits.before()[file] != DataFile.NOT_REMOVED")),
+            new Mutation(
+                    "carry",
+                    "Compaction carries its inputs' later deaths over to its output",
+                    "Give the output no vector",
+                    new Edit("Compaction", "written.entries(), carried)", "written.entries(), null)")),
+            new Mutation(
+                            "carry-floor",
+                            "Its output commits only while the tail has every later commit",
+                            "Let the tail move on meanwhile; don't check",
+                            new Edit("Compacted", "settledThrough >= state.tail().log().floor()", "true"))
+                    .after(new Edit("DeathsLogged", "held.kind() == Pin.Kind.COMPACT", "false")),
+            new Mutation(
+                    "log-named",
+                    "Cleanup spares the log of deaths",
+                    "Leave it out of what a state names",
+                    new Edit(
+                            "Garbage",
+                            "Stream.of(vectors, keys, deaths, entries)",
+                            "Stream.of(vectors, keys, entries)")));
+
+    private SettlingMutations() {}
+}
