@@ -9,6 +9,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TableSpec;
@@ -43,9 +44,19 @@ public final class Compaction {
     }
 
     private List<List<DataFile>> choose(TableState state, Effort effort) {
+        Map<ParquetSource, String> misread = effort == Effort.PURGE
+                ? new MisreadFiles(
+                                term.node().parquet(),
+                                term.scheduler(),
+                                term.node().cache())
+                        .among(state.filesAt(state.instant()).map(DataFile::source), state.schema())
+                : Map.of();
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
-                .choose(file -> !unreadable.has(file), Math.max(1, term.board().slots()));
+                .choose(
+                        file -> !unreadable.has(file),
+                        file -> misread.containsKey(file.source()),
+                        Math.max(1, term.board().slots()));
     }
 
     private void attempt(Effort effort) {

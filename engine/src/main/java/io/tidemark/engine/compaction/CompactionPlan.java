@@ -31,14 +31,14 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     private static final double SHARE_KEPT_FOR_ERASURE = 0.25;
 
     /** Groups of files, each to become one. */
-    List<List<DataFile>> choose(Predicate<DataFile> readable, int slots) {
+    List<List<DataFile>> choose(Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
         List<DataFile> files = state.filesAt(state.instant())
                 .filter(this::settled)
                 .filter(readable)
                 .toList();
         Set<Long> due = dueForErasure(files);
         Predicate<DataFile> erased = file -> due.contains(file.id());
-        Predicate<DataFile> worthItAlone = erased.or(this::misread).or(file -> movable(file) && wasteful(file));
+        Predicate<DataFile> worthItAlone = erased.or(misread).or(file -> movable(file) && wasteful(file));
         Map<Boolean, List<List<DataFile>>> byErasure = files.stream()
                 .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
                 .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
@@ -102,10 +102,6 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     private boolean settled(DataFile file) {
         return state.tail().log().settledThrough(file) >= state.tail().log().through()
                 && state.tail().isPastOwnCommit(file);
-    }
-
-    private boolean misread(DataFile file) {
-        return effort == Effort.PURGE && file.source().binding().quirk() != null;
     }
 
     private boolean wasteful(DataFile file) {

@@ -59,7 +59,8 @@ class CompactionPlanTest {
     }
 
     private List<List<DataFile>> plan(long nowMillis, int slots) {
-        return new CompactionPlan(table(), Settings.DEFAULT, Effort.BACKGROUND, nowMillis).choose(_ -> true, slots);
+        return new CompactionPlan(table(), Settings.DEFAULT, Effort.BACKGROUND, nowMillis)
+                .choose(_ -> true, _ -> false, slots);
     }
 
     @Test

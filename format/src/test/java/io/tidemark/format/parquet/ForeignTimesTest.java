@@ -3,7 +3,9 @@ package io.tidemark.format.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.ReadCache;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.FolderStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,21 @@ class ForeignTimesTest {
         assertThat(quirk()).contains("2262");
         write("int64 v (TIMESTAMP(MICROS,true))", 1L);
         assertThat(quirk()).isNull();
+    }
+
+    @Test
+    void millisecondsThatAnEarlierReleaseLetPassAreFoundAgain() throws IOException {
+        Schema schema = schema("timestamptz");
+        FolderStore store = new FolderStore(folder);
+        for (String unit : List.of("MILLIS", "MICROS")) {
+            write("int64 v (TIMESTAMP(" + unit + ",true))", 1L);
+            ReadCache cache = new ReadCache(Fixture.SCHEDULER, 1 << 20);
+            ParquetFiles files = new ParquetFiles(store, Fixture.SCHEDULER, cache);
+            ParquetSource old = files.inspect(folder.resolve(NAME).toUri().toString(), schema)
+                    .withBinding(Binding.BY_NAME);
+            assertThat(new MisreadFiles(files, Fixture.SCHEDULER, cache).among(Stream.of(old), schema))
+                    .hasSize(unit.equals("MILLIS") ? 1 : 0);
+        }
     }
 
     private String quirk() {

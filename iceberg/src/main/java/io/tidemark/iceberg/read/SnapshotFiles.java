@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -60,7 +61,17 @@ final class SnapshotFiles {
 
     List<Described> describe(List<DataFile> files) {
         new HandedFiles(context).requireUnchanged(files);
+        misread(files.stream()).forEach((source, quirk) -> {
+            throw ErrorCode.INVALID.error("Cannot hand " + source.location()
+                    + " to an Iceberg reader, which would misread it: " + quirk
+                    + ". Rewrite such files with `tidemark compact --purge`.");
+        });
         return describe(files, deadPositions(files));
+    }
+
+    private Map<ParquetSource, String> misread(Stream<DataFile> files) {
+        return new MisreadFiles(context.parquet(), context.scheduler(), context.cache())
+                .among(files.map(DataFile::source), table.state().schema());
     }
 
     private Map<Long, RoaringBitmap> deadPositions(List<DataFile> files) {
@@ -114,9 +125,7 @@ final class SnapshotFiles {
             Stream<DataFile> files, Function<List<DataFile>, List<Manifest.Stored>> manifests) {
         Map<Long, List<DataFile>> blocks = files.collect(
                 Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
-        if (blocks.values().stream()
-                .flatMap(List::stream)
-                .anyMatch(file -> file.source().binding().quirk() != null)) {
+        if (!misread(blocks.values().stream().flatMap(List::stream)).isEmpty()) {
             return missingManifest("some-files-would-be-misread--run-tidemark-compact--purge.avro", snapshot.id());
         }
         return blocks.values().stream().map(manifests).flatMap(List::stream).toList();
@@ -164,11 +173,6 @@ final class SnapshotFiles {
 
     private Described describe(DataFile file, RoaringBitmap dead) {
         ParquetSource source = file.source();
-        if (source.binding().quirk() != null) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot hand " + source.location() + " to an Iceberg reader, which would misread it: "
-                            + source.binding().quirk() + ". Rewrite such files with `tidemark compact --purge`.");
-        }
         org.apache.iceberg.DataFile data = table.iceberg()
                 .dataFile(
                         IcebergPaths.of(context.store(), source.location()),
