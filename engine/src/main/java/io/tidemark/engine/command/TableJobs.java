@@ -136,7 +136,7 @@ public final class TableJobs {
                 return;
             }
             Lifetime lifetime = term.lifetime();
-            keyIndexing.dropIfReplaced();
+            keyIndexing.dropIfUseless();
             lifetime.attempt("Taking digests", digests::round);
             lifetime.attempt("Settling", settling::tidy);
             lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND));

@@ -1,5 +1,7 @@
 package io.tidemark.engine.settling;
 
+import java.time.Duration;
+
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Layout;
@@ -14,7 +16,9 @@ import java.util.List;
 public record KeyIndexing(Term term, Builds builds) {
     public static final String NAME = "tidemark_key";
 
-    /** Returns whether it planned the index. One that has failed is not tried again until it is dropped. */
+private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
+
+    /** Returns whether it planned the index.  */
     boolean begin() {
         TableState state = term.state();
         boolean wanted = state.files().live().rows() >= term.settings().keyIndexRows()
@@ -28,13 +32,14 @@ public record KeyIndexing(Term term, Builds builds) {
         return wanted;
     }
 
-    public void dropIfReplaced() {
-        TableState state = term.state();
-        if (IndexShare.onKey(state)
-                .anyMatch(index -> index.ready() && !index.name().equals(NAME))) {
-            IndexShare.onKey(state)
-                    .filter(index -> index.name().equals(NAME))
-                    .forEach(index -> term.record(new IndexDropped(index.id())));
-        }
-    }
+    /** Drops it once the owner's is ready, or a while after it has failed, so that it is tried again. */
+public void dropIfUseless() {
+TableState state = term.state();
+boolean replaced = IndexShare.onKey(state).anyMatch(index -> index.ready() && !index.name().equals(NAME));
+long longAgo = term.scheduler().nowMillis() - PAUSE_AFTER_FAILURE.toMillis();
+IndexShare.onKey(state)
+.filter(index -> index.name().equals(NAME))
+.filter(index -> replaced || (!index.maintained() && index.plan().timeMillis() < longAgo))
+.forEach(index -> term.record(new IndexDropped(index.id())));
+}
 }

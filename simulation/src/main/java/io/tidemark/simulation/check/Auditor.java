@@ -1,5 +1,8 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.timeline.change.DeathsLogged;
+import io.tidemark.timeline.change.DeathsMerged;
+
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
@@ -64,7 +67,7 @@ final class Auditor implements TableSource {
                 after.snapshots().descendingKeySet().stream()
                         .limit(followed.steps().size())
                         .forEach(this::audit);
-            case Compacted _, VectorsGrown _, Settled _, Cleaned _ -> audit(anyInstant());
+            case Compacted _, VectorsGrown _, DeathsLogged _, DeathsMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
             case RunDiscarded discarded -> lookUp(after.index(discarded.index()), anyInstant());
