@@ -1,7 +1,5 @@
 package io.tidemark.engine.liveness;
 
-import io.tidemark.timeline.state.DeathLog;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Fanout;
@@ -9,6 +7,7 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeathLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -24,20 +23,28 @@ import org.jspecify.annotations.Nullable;
 /** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
 public record TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
     /** Null if the state is too old for the tail. It holds at most {@code mostKeys}. */
-public static @Nullable TableView of(
-Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant) {
-state.checkReadable(instant);
-// A lost file holds the tail back for good, so beyond a point only that file's reads wait for it.
-long after = state.tail().log().behind().isEmpty() || state.tail().keyCount() > mostKeys
-? settledInstant(state)
-: beforeFirstCommit(state, 0);
-TableView view = of(readers, fanout, rolling, mostKeys, state, instant, after);
-return view == null && after < settledInstant(state) ? of(readers, fanout, rolling, mostKeys, state, instant, settledInstant(state)) : view;
-}
+    public static @Nullable TableView of(
+            Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant) {
+        state.checkReadable(instant);
+        // A lost file holds the tail back for good, so beyond a point only that file's reads wait for it.
+        long after = state.tail().log().behind().isEmpty() || state.tail().keyCount() > mostKeys
+                ? settledInstant(state)
+                : beforeFirstCommit(state, 0);
+        TableView view = of(readers, fanout, rolling, mostKeys, state, instant, after);
+        return view == null && after < settledInstant(state)
+                ? of(readers, fanout, rolling, mostKeys, state, instant, settledInstant(state))
+                : view;
+    }
 
-private static @Nullable TableView of(
-Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant, long after) {
-Tail tail = state.tail();
+    private static @Nullable TableView of(
+            Readers readers,
+            Fanout fanout,
+            RollingTail rolling,
+            long mostKeys,
+            TableState state,
+            long instant,
+            long after) {
+        Tail tail = state.tail();
         Long lastCommit = tail.commits().floorKey(instant);
         long lastWrite = lastCommit == null || lastCommit <= after ? 0 : lastCommit;
         if (tail.keyCount() > mostKeys
@@ -80,15 +87,15 @@ Tail tail = state.tail();
     }
 
     /** A view's tail has every commit after this instant. Only files that are behind need earlier ones. */
-public static long settledInstant(TableState state) {
-DeathLog log = state.tail().log();
-return beforeFirstCommit(state, log.behind().isEmpty() ? 0 : log.floor());
-}
+    public static long settledInstant(TableState state) {
+        DeathLog log = state.tail().log();
+        return beforeFirstCommit(state, log.behind().isEmpty() ? 0 : log.floor());
+    }
 
-private static long beforeFirstCommit(TableState state, long after) {
-Long first = state.tail().commits().higherKey(after);
-return first == null ? state.instant() : first - 1;
-}
+    private static long beforeFirstCommit(TableState state, long after) {
+        Long first = state.tail().commits().higherKey(after);
+        return first == null ? state.instant() : first - 1;
+    }
 
     /** Null unless the file is in the table at this instant. */
     @Nullable

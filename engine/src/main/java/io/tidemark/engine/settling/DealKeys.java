@@ -25,7 +25,7 @@ public record DealKeys(List<Stretch> stretches, int ranges, Output output) imple
     private static final int PARALLEL_READS = 32;
 
     /** Some keys of the window's part with this number. */
-    record Stretch(int number, Window.Part part, KeysRef keys, int from, int to) {}
+    record Stretch(int number, WriteWindow.Part part, KeysRef keys, int from, int to) {}
 
     record Done(Dealt writes, List<DeathShard> deaths) {}
 
@@ -37,7 +37,7 @@ public record DealKeys(List<Stretch> stretches, int ranges, Output output) imple
                 .map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets))
                 .forEach(all::addAll);
         DigestRows writes = all.sorted();
-        Map<Long, Window.Part> parts = new HashMap<>();
+        Map<Long, WriteWindow.Part> parts = new HashMap<>();
         stretches.forEach(stretch -> parts.put((long) stretch.number(), stretch.part()));
         DeathWriter deaths = new DeathWriter(node.store(), output.names(node, "deaths"));
         DigestRows lasts = new DigestRows();
@@ -47,7 +47,7 @@ public record DealKeys(List<Stretch> stretches, int ranges, Output output) imple
                 long number = Address.fileId(writes.value(write));
                 if (write + 1 == to || Address.fileId(writes.value(write + 1)) != number) {
                     lasts.add(writes, write, write + 1);
-                } else if (parts.get(number) instanceof Window.Part part && part.newRows()) {
+                } else if (parts.get(number) instanceof WriteWindow.Part part && part.newRows()) {
                     deaths.add(
                             Address.of(part.fileId(), Address.position(writes.value(write))),
                             part.instant(),

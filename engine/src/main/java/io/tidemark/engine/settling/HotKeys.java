@@ -30,7 +30,7 @@ final class HotKeys {
         this.generationKeys = generationKeys;
     }
 
-    static HotKeys of(Window window, HashRange range, ReadCache cache) {
+    static HotKeys of(WriteWindow window, HashRange range, ReadCache cache) {
         long keys = Math.min(KEYS_PER_GENERATION, cache.budgetBytes() / SHARE_OF_CACHE / BYTES_PER_KEY / 2);
         HotKeys hot = cache.get(new Key(window.table(), range), () -> new HotKeys(keys), _ -> 2 * keys * BYTES_PER_KEY);
         hot.begin(window);
@@ -38,13 +38,13 @@ final class HotKeys {
     }
 
     /** The lowest address at which the key can have a row that no earlier round has logged. */
-    synchronized long floorOf(KeyDigest key, Window window) {
+    synchronized long floorOf(KeyDigest key, WriteWindow window) {
         LastWrite last = young.getOrDefault(key, old.get(key));
         // A later write is of a round that failed, and has to be found again.
         return last != null && last.instant() <= window.settledThrough() ? last.address() : 0;
     }
 
-    synchronized void note(KeyDigest key, long place, Window window) {
+    synchronized void note(KeyDigest key, long place, WriteWindow window) {
         if (young.size() >= generationKeys) {
             old = young;
             young = new HashMap<>();
@@ -53,7 +53,7 @@ final class HotKeys {
     }
 
     /** A table that has gone back was restored, and may take another course. */
-    private synchronized void begin(Window window) {
+    private synchronized void begin(WriteWindow window) {
         if (window.settledThrough() < settledThrough) {
             young = new HashMap<>();
             old = Map.of();

@@ -21,7 +21,7 @@ final class IndexSearch {
     private record Step(HashProbe.Step probes, int[] numbers, RunFiles files) {}
 
     private final NodeContext node;
-    private final Window window;
+    private final WriteWindow window;
     private final HashRange kept;
     private final DigestRows writes;
     private final HotKeys hot;
@@ -34,7 +34,7 @@ final class IndexSearch {
 
     private final int[] hits;
 
-    IndexSearch(NodeContext node, Window window, HashRange kept, DigestRows writes) {
+    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, DigestRows writes) {
         this.node = node;
         this.window = window;
         this.kept = kept;

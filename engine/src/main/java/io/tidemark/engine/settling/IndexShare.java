@@ -30,7 +30,7 @@ final class IndexShare {
     private final List<Wanted> runs = new ArrayList<>();
     private final Map<Slice, RunFiles> largeFiles = new ConcurrentHashMap<>();
 
-    IndexShare(TableState state, @Nullable Index index, Window window, Settings settings) {
+    IndexShare(TableState state, @Nullable Index index, WriteWindow window, Settings settings) {
         this.state = state;
         for (StoredRun stored :
                 index == null ? List.<StoredRun>of() : index.coverage().runs().values()) {
@@ -40,7 +40,7 @@ final class IndexShare {
                     : filesOf(run);
             long[] ids = files == null ? run.fileIds() : files.ids();
             if (Arrays.stream(ids)
-                    .anyMatch(id -> id != Run.DROPPED && window.appliesAfter(id) != Window.NO_WRITE_APPLIES)) {
+                    .anyMatch(id -> id != Run.DROPPED && window.appliesAfter(id) != WriteWindow.NO_WRITE_APPLIES)) {
                 runs.add(new Wanted(run, Arrays.stream(ids).max().orElseThrow(), files));
             }
         }

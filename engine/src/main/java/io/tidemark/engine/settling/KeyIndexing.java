@@ -1,7 +1,5 @@
 package io.tidemark.engine.settling;
 
-import java.time.Duration;
-
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Layout;
@@ -10,13 +8,14 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 
 /** Gives a large keyed table that takes writes a record-key index of its own, for as long as its owner has made none. */
 public record KeyIndexing(Term term, Builds builds) {
     public static final String NAME = "tidemark_key";
 
-private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
 
     /** Returns whether it planned the index.  */
     boolean begin() {
@@ -33,13 +32,15 @@ private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
     }
 
     /** Drops it once the owner's is ready, or a while after it has failed, so that it is tried again. */
-public void dropIfUseless() {
-TableState state = term.state();
-boolean replaced = IndexShare.onKey(state).anyMatch(index -> index.ready() && !index.name().equals(NAME));
-long longAgo = term.scheduler().nowMillis() - PAUSE_AFTER_FAILURE.toMillis();
-IndexShare.onKey(state)
-.filter(index -> index.name().equals(NAME))
-.filter(index -> replaced || (!index.maintained() && index.plan().timeMillis() < longAgo))
-.forEach(index -> term.record(new IndexDropped(index.id())));
-}
+    public void dropIfUseless() {
+        TableState state = term.state();
+        boolean replaced = IndexShare.onKey(state)
+                .anyMatch(index -> index.ready() && !index.name().equals(NAME));
+        long longAgo = term.scheduler().nowMillis() - PAUSE_AFTER_FAILURE.toMillis();
+        IndexShare.onKey(state)
+                .filter(index -> index.name().equals(NAME))
+                .filter(index ->
+                        replaced || (!index.maintained() && index.plan().timeMillis() < longAgo))
+                .forEach(index -> term.record(new IndexDropped(index.id())));
+    }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RoundPlan(
         long through,
-        Window window,
+        WriteWindow window,
         List<KeysRef> keys,
         @Nullable Index index,
         List<DataFile> sifted,
@@ -60,7 +60,7 @@ record RoundPlan(
                         retained(state, log.behind().keySet()),
                         newFiles.stream().filter(file -> !isNewCommits(tail, file)))
                 .forEach(file -> exceptions.put(file.id(), log.settledThrough(file)));
-        behind.forEach(id -> exceptions.put(id, Window.NO_WRITE_APPLIES));
+        behind.forEach(id -> exceptions.put(id, WriteWindow.NO_WRITE_APPLIES));
 
         long firstNewFile = newFiles.isEmpty()
                 ? state.files().nextId()
@@ -68,7 +68,7 @@ record RoundPlan(
         List<PartKeys> parts = tail.keysBetween(exceptions.values().stream().reduce(log.through(), Math::min), through);
         return new RoundPlan(
                 through,
-                new Window(
+                new WriteWindow(
                         state.paths(), place(parts, newFiles, firstNewFile), log.through(), firstNewFile, exceptions),
                 parts.stream().map(PartKeys::keys).toList(),
                 index,
@@ -115,8 +115,8 @@ record RoundPlan(
     }
 
     /** Ids ascend with the instant and the part. */
-    private static List<Window.Part> place(List<PartKeys> parts, List<DataFile> newFiles, long firstNewFile) {
-        List<Window.Part> placed = new ArrayList<>();
+    private static List<WriteWindow.Part> place(List<PartKeys> parts, List<DataFile> newFiles, long firstNewFile) {
+        List<WriteWindow.Part> placed = new ArrayList<>();
         int next = 0;
         for (PartKeys part : parts) {
             while (next < newFiles.size() && newFiles.get(next).compareWith(part) < 0) {
@@ -125,7 +125,8 @@ record RoundPlan(
             boolean rows = next < newFiles.size() && newFiles.get(next).compareWith(part) == 0;
             long afterEarlier =
                     next == 0 ? firstNewFile : newFiles.get(next - 1).id() + 1;
-            placed.add(new Window.Part(part.instant(), rows ? newFiles.get(next).id() : afterEarlier, rows));
+            placed.add(new WriteWindow.Part(
+                    part.instant(), rows ? newFiles.get(next).id() : afterEarlier, rows));
         }
         return placed;
     }

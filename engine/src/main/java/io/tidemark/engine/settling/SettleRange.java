@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept holds the range. The same worker gets it in every round, and keeps that part of the index on its disk.
  */
 public record SettleRange(
-        Window window, HashRange kept, List<Slice> writes, List<Slice> sifted, List<ProbedRun> runs, Output output)
+        WriteWindow window, HashRange kept, List<Slice> writes, List<Slice> sifted, List<ProbedRun> runs, Output output)
         implements Task<SettleRange.Done> {
     private static final int PARALLEL_READS = 16;
 

@@ -1,8 +1,5 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.timeline.change.DeathsLogged;
-import io.tidemark.timeline.change.DeathsMerged;
-
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
@@ -26,12 +23,13 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DeathsLogged;
+import io.tidemark.timeline.change.DeathsMerged;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
-import io.tidemark.timeline.change.Settled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;

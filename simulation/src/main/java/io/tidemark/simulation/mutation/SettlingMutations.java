@@ -46,7 +46,7 @@ final class SettlingMutations {
                     "A file that compaction added since the last round meets the writes that it missed",
                     "Treat it as the file of a new commit",
                     new Edit(
-                            "Window",
+                            "WriteWindow",
                             "exceptions.isEmpty() ? usual : exceptions.getOrDefault(fileId, usual)",
                             "usual")),
             new Mutation(

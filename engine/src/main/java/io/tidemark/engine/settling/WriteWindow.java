@@ -17,7 +17,8 @@ import java.util.Map;
  * @param firstNewFile the files from here on came later. Those of commits have their rows among the writes.
  * @param exceptions by id, the files that are settled to an instant of their own
  */
-record Window(TablePaths table, List<Part> parts, long settledThrough, long firstNewFile, Map<Long, Long> exceptions) {
+record WriteWindow(
+        TablePaths table, List<Part> parts, long settledThrough, long firstNewFile, Map<Long, Long> exceptions) {
     static final long NO_WRITE_APPLIES = Long.MAX_VALUE;
 
     /** @param fileId of its rows if they are new. Otherwise no file that came after the part has a lower id. */
