@@ -63,7 +63,7 @@ final class RecordSchema {
                         pending.add(List.of(
                                 referencesOf(old).get(i), referencesOf(member).get(i)));
                     }
-                } else if (!member.type().equals(RETIRED) || releasedLevel > 0) {
+                } else if (!readsTheSame(old, member) || releasedLevel > 0) {
                     conflicts.add(subject + " was " + old.type() + " and is " + member.type() + ". Add a new field.");
                 }
             });
@@ -90,7 +90,12 @@ final class RecordSchema {
                 .collect(Collectors.joining());
     }
 
-    private static String shapeOf(Member member) {
+    /** Smile encodes a number by its value, so a wider field reads the narrower one's. */
+private static boolean readsTheSame(Member old, Member now) {
+return now.type().equals(RETIRED) || (old.type().equals("int") && now.type().equals("long"));
+}
+
+private static String shapeOf(Member member) {
         return REFERENCE.matcher(member.type()).replaceAll("<>");
     }
 

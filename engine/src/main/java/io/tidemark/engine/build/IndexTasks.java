@@ -63,7 +63,7 @@ public final class IndexTasks {
     }
 
     public static long coveredRows(List<Run> runs) {
-        return runs.stream().flatMapToInt(Run::coveredRows).asLongStream().sum();
+        return runs.stream().mapToLong(Run::coveredRowCount).sum();
     }
 
     /** Warns only once the record stands: a deposed sequencer also misses runs that its successor has rightly deleted. */

@@ -56,9 +56,9 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
     private long stepRows() {
         long rate = pacer.rowsPerSecond();
         return rate == 0
-                ? Run.MAX_ROWS
+                ? Run.MAX_SORTED_ROWS
                 : Math.min(
-                        Run.MAX_ROWS,
+                        Run.MAX_SORTED_ROWS,
                         Math.max(
                                 Math.ceilDiv(rate, 2),
                                 term.state().index(index.id()).rowsTotal() / MOST_STEPS));

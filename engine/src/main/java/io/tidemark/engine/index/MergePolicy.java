@@ -1,7 +1,7 @@
 package io.tidemark.engine.index;
 
 import io.tidemark.engine.job.Groups;
-import io.tidemark.format.run.Run;
+
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +22,12 @@ record MergePolicy(long smallRunRows) {
     /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
     List<List<StoredRun>> choose(List<StoredRun> runs) {
         Map<Integer, List<StoredRun>> tiers = runs.stream()
-                .filter(stored -> stored.run().rows() <= Run.MAX_ROWS / 2)
+                
                 .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
         List<List<StoredRun>> merges = new ArrayList<>();
         tiers.forEach((tier, members) -> {
             if (members.size() >= runsPerMerge(tier)) {
-                Groups.packed(
-                                members,
-                                stored ->
-                                        Math.max((stored.run().rows() + 1.0) / Run.MAX_ROWS, 1.0 / MOST_RUNS_PER_MERGE))
+                Groups.ofSize(members, MOST_RUNS_PER_MERGE)
                         .stream()
                         .filter(group -> group.size() > 1)
                         .forEach(merges::add);

@@ -30,7 +30,10 @@ public final class RunUpkeep {
     /** A task keeps its enclosures in this server's memory for as long as it waits. */
     private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
 
-    private final Term term;
+    /** Each becomes a shard, which the table's state lists. */
+private static final int MOST_RANGES = 4096;
+
+private final Term term;
     private final IndexSpec index;
     private final KeptEntries entries;
     private final Set<Long> merging = ConcurrentHashMap.newKeySet();
@@ -104,9 +107,7 @@ public final class RunUpkeep {
         // A run that is newer than the state may cover files that the state has not heard of.
         return run.rows()
                 - run.retaining(id -> id >= state.files().nextId() || state.retains(id))
-                        .coveredRows()
-                        .asLongStream()
-                        .sum();
+                        .coveredRowCount();
     }
 
     private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
@@ -164,7 +165,7 @@ public final class RunUpkeep {
         List<Cut> cuts = MergePlan.cuts(
                 index.layout(),
                 inputs,
-                Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
+                (int) Math.min(MOST_RANGES, Math.ceilDiv(rows, term.settings().taskRows())));
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
                 .map(range -> IndexTasks.merge(
                         job, tasks, index, range, List.of(), enclose ? entries.take(range) : List.of()))

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Block permits HashBlock, SortedBlock {
     static final int MAX_ENTRIES = 4096;
 
-    int[] ordinals = {};
+    long[] ordinals = {};
     int size;
 
     static Block of(Layout layout) {

@@ -4,14 +4,14 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /** A point in the (key, row ordinal) order of a run's entries. */
-public record Cut(byte[] key, int ordinal) implements Comparable<Cut> {
+public record Cut(byte[] key, long ordinal) implements Comparable<Cut> {
     /** No entry lies below this. */
     static final Cut START = new Cut(new byte[0], 0);
 
     @Override
     public int compareTo(Cut other) {
         int byKey = Arrays.compareUnsigned(key, other.key);
-        return byKey != 0 ? byKey : Integer.compare(ordinal, other.ordinal);
+        return byKey != 0 ? byKey : Long.compare(ordinal, other.ordinal);
     }
 
     /** A cut at or below this one whose key has at most that many bytes. */
@@ -38,7 +38,7 @@ public record Cut(byte[] key, int ordinal) implements Comparable<Cut> {
 
     @Override
     public int hashCode() {
-        return 31 * Arrays.hashCode(key) + ordinal;
+        return 31 * Arrays.hashCode(key) + Long.hashCode(ordinal);
     }
 
     @Override

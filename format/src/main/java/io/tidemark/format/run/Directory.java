@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shard     = block* directory
- * directory = Envelope("TMRN", 1) of:
+ * directory = Envelope("TMRN", 1 or 2) of:
  *             layout:u8 piece:u8 blocks:u32 entries:u32[blocks] blockEnds:u32[blocks] crc32c:u32[blocks]
  *             ordinals:u32[blocks + 1] keyEnds:u32[blocks + 1] keys directoryLength:u32
  * </pre>
  *
  * The ordinals and keys are cuts: each block's floor, then the shard's last entry. Layout is 0 for sorted, 1 for hash.
+ * Version 2 has its ordinals as u64, and is written only where one needs that.
  */
 final class Directory {
-    static final Envelope ENVELOPE = new Envelope("TMRN", 1);
+    static final Envelope NARROW = new Envelope("TMRN", 1);
+static final Envelope WIDE = new Envelope("TMRN", 2);
 
     private static final int NARROW_FROM_KEY_BYTES = 64 << 10;
 
@@ -31,16 +33,17 @@ final class Directory {
     private final int[] entries;
     private final int[] blockEnds;
     private final int[] checksums;
-    private final int[] ordinals;
+    private final long[] ordinals;
     private final int[] keyEnds;
     private final byte[] keys;
     private final int skippedKeyBytes;
 
     /** @param shardLength the bytes of the blocks and the directory together */
     static Directory parse(byte[] sealed, long shardLength, String location) {
-        ByteBuffer body = ENVELOPE.open(sealed, location);
+        Envelope version = Envelope.versionOf(sealed, NARROW, WIDE);
+ByteBuffer body = version.open(sealed, location);
         try {
-            Directory directory = new Directory(body, sealed);
+            Directory directory = new Directory(body, sealed, version.equals(WIDE));
             directory.check(shardLength);
             return directory;
         } catch (RuntimeException e) {
@@ -48,7 +51,7 @@ final class Directory {
         }
     }
 
-    private Directory(ByteBuffer body, byte[] sealed) {
+    private Directory(ByteBuffer body, byte[] sealed, boolean wide) {
         length = sealed.length;
         checksum = Envelope.checksum(sealed, 0, length - Integer.BYTES);
         layout = Objects.checkIndex(body.get(), 2) == 0 ? Layout.SORTED : Layout.HASH;
@@ -57,7 +60,8 @@ final class Directory {
         entries = ints(body, blocks);
         blockEnds = ints(body, blocks);
         checksums = ints(body, blocks);
-        ordinals = ints(body, blocks + 1);
+        ordinals = new long[blocks + 1];
+Arrays.setAll(ordinals, cut -> wide ? body.getLong() : body.getInt());
         keyEnds = ints(body, blocks + 1);
         keys = new byte[Objects.checkIndex(keyEnds[blocks], length)];
         body.get(keys);

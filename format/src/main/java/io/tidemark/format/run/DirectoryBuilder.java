@@ -45,7 +45,8 @@ final class DirectoryBuilder {
     byte[] seal() {
         List<Cut> cuts =
                 Stream.concat(blocks.stream().map(Item::floor), Stream.of(last)).toList();
-        int length = 2 + Integer.BYTES * (2 + 3 * blocks.size() + 2 * cuts.size()) + floorBytes + last.key().length;
+        boolean wide = cuts.stream().anyMatch(cut -> cut.ordinal() > Integer.MAX_VALUE);
+int length = 2 + Integer.BYTES * (2 + 3 * blocks.size() + (wide ? 3 : 2) * cuts.size()) + floorBytes + last.key().length;
         ByteBuffer body = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         body.put((byte) (layout == Layout.SORTED ? 0 : 1))
                 .put((byte) (piece ? 1 : 0))
@@ -53,14 +54,14 @@ final class DirectoryBuilder {
         blocks.forEach(block -> body.putInt(block.entries()));
         blocks.forEach(block -> body.putInt(block.end()));
         blocks.forEach(block -> body.putInt(block.checksum()));
-        cuts.forEach(cut -> body.putInt(cut.ordinal()));
+        for (Cut cut : cuts) { if (wide) { body.putLong(cut.ordinal()); } else { body.putInt((int) cut.ordinal()); } }
         int keyEnd = 0;
         for (Cut cut : cuts) {
             keyEnd += cut.key().length;
             body.putInt(keyEnd);
         }
         cuts.forEach(cut -> body.put(cut.key()));
-        return Directory.ENVELOPE.seal(
+        return (wide ? Directory.WIDE : Directory.NARROW).seal(
                 body.putInt(length + Envelope.OVERHEAD_BYTES).array());
     }
 }

@@ -33,8 +33,8 @@ final class ExternalSort {
 
     List<Shard> sort(Layout layout, List<FileKeys> files, boolean piece, Supplier<String> newLocation) {
         long rows = files.stream().mapToLong(FileKeys::rows).sum();
-        if (rows > Run.MAX_ROWS) {
-            throw new IllegalArgumentException("Cannot index " + rows + " rows in one run");
+        if (rows > Run.MAX_SORTED_ROWS) {
+            throw new IllegalArgumentException("Cannot index " + rows + " rows in one task");
         }
         Sorted sorted = sortInParts(layout, files, 0, (int) rows, piece, newLocation);
         if (piece || sorted.inOrder()) {

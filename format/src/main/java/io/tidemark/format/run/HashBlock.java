@@ -10,7 +10,7 @@ final class HashBlock extends Block {
 
     long[] hashes = {};
 
-    private long[] numbers = {};
+    
 
     @Override
     Block sibling() {
@@ -42,16 +42,14 @@ final class HashBlock extends Block {
             hashes = Arrays.copyOf(hashes, Math.min(entries, 2 * size + count));
             ordinals = Arrays.copyOf(ordinals, hashes.length);
         }
-        if (numbers.length < count) {
-            numbers = new long[count];
-        }
+        
         int ordinalsStart = Bits.readStream(bytes, start + HashCuts.BYTES, hashes, size, size + count);
-        Bits.readStream(bytes, ordinalsStart, numbers, 0, count);
+        Bits.readStream(bytes, ordinalsStart, ordinals, size, size + count);
         long hash = firstHash(bytes, start);
         for (int i = 0; i < count; i++) {
             hash += hashes[size + i];
             hashes[size + i] = hash;
-            ordinals[size + i] = (int) numbers[i];
+            
         }
         size += count;
     }
@@ -81,10 +79,10 @@ final class HashBlock extends Block {
     void removeDropped() {
         int kept = 0;
         for (int i = 0; i < size; i++) {
-            int ordinal = ordinals[i];
+            long ordinal = ordinals[i];
             hashes[kept] = hashes[i];
             ordinals[kept] = ordinal;
-            kept += ~ordinal >>> 31;
+            kept += (int) (~ordinal >>> 63);
         }
         size = kept;
     }

@@ -8,7 +8,7 @@ final class HashCuts {
 
     private HashCuts() {}
 
-    static Cut cut(long hash, int ordinal) {
+    static Cut cut(long hash, long ordinal) {
         byte[] key = new byte[BYTES];
         for (int i = 0; i < BYTES; i++) {
             key[i] = (byte) (hash >>> (KeyHash.BITS - Byte.SIZE * (i + 1)));

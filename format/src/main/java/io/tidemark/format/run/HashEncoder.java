@@ -52,8 +52,8 @@ final class HashEncoder implements BlockEncoder {
         if (bytes.length < bound) {
             bytes = new byte[bound];
         }
-        Cut first = HashCuts.cut(hashes[0], (int) ordinals[0]);
-        Cut last = HashCuts.cut(hashes[size - 1], (int) ordinals[size - 1]);
+        Cut first = HashCuts.cut(hashes[0], ordinals[0]);
+        Cut last = HashCuts.cut(hashes[size - 1], ordinals[size - 1]);
         int at = 0;
         for (int from = 0; from < size; from += Bits.GROUP) {
             at = writeGroup(from, Math.min(size, from + Bits.GROUP), at);

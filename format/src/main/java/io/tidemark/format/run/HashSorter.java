@@ -26,7 +26,7 @@ final class HashSorter implements EntrySorter {
 
     // The ordinal of entry i is ordinals[i] for blocks, and firstRowOrdinal + i for rows.
     private boolean fromBlocks;
-    private int[] ordinals = {};
+    private long[] ordinals = {};
     private int firstRowOrdinal;
 
     HashSorter(Strides strides) {
@@ -170,7 +170,7 @@ final class HashSorter implements EntrySorter {
                 long record = records[from + i];
                 int index = (int) (record & indexMask);
                 hashesOut[at + i] = topBits | record >>> indexBits;
-                ordinalsOut[at + i] = fromBlocks ? ordinals[index] : firstRowOrdinal + index;
+                ordinalsOut[at + i] = fromBlocks ? ordinals[index] : (long) firstRowOrdinal + index;
             }
             encoder.filled(count);
             from += count;

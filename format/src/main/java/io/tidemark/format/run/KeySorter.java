@@ -21,7 +21,7 @@ final class KeySorter implements EntrySorter {
 
     // Blocks: key i has ordinals[firstEntries[i], firstEntries[i + 1]).
     private int[] firstEntries = {0};
-    private int[] ordinals = {};
+    private long[] ordinals = {};
     private int entries;
 
     KeySorter(Strides strides) {
@@ -109,7 +109,7 @@ final class KeySorter implements EntrySorter {
 
     private void drainRows(SortedEncoder encoder) {
         int capacity = Math.min(keys, BATCH) + 1;
-        int[] rowOrdinals = new int[capacity];
+        long[] rowOrdinals = new long[capacity];
         int[] groupStarts = new int[capacity];
         int[] keyStarts = new int[capacity];
         int[] keyEnds = new int[capacity];
@@ -133,12 +133,12 @@ final class KeySorter implements EntrySorter {
     }
 
     /** Returns how many keys a batch has. */
-    private int findGroups(int first, int[] rowOrdinals, int[] groupStarts) {
+    private int findGroups(int first, long[] rowOrdinals, int[] groupStarts) {
         int count = Math.min(BATCH, keys - first);
-        rowOrdinals[0] = firstRowOrdinal + sort.index(first);
+        rowOrdinals[0] = (long) firstRowOrdinal + sort.index(first);
         int groups = 1;
         for (int i = 1; i < count; i++) {
-            rowOrdinals[i] = firstRowOrdinal + sort.index(first + i);
+            rowOrdinals[i] = (long) firstRowOrdinal + sort.index(first + i);
             groupStarts[groups] = i;
             groups += sort.startsGroup(first + i);
         }
@@ -147,9 +147,9 @@ final class KeySorter implements EntrySorter {
     }
 
     /** Brings the keys into the cache, padding included, in loops with no branch, so that their misses overlap. */
-    private void fetchKeys(int groups, int[] rowOrdinals, int[] groupStarts, int[] keyStarts, int[] keyEnds) {
+    private void fetchKeys(int groups, long[] rowOrdinals, int[] groupStarts, int[] keyStarts, int[] keyEnds) {
         for (int group = 0; group < groups; group++) {
-            int key = rowOrdinals[groupStarts[group]] - firstRowOrdinal;
+            int key = (int) rowOrdinals[groupStarts[group]] - firstRowOrdinal;
             keyStarts[group] = keyOffsets[key];
             keyEnds[group] = keyOffsets[key + 1];
         }

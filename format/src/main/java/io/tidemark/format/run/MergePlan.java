@@ -75,7 +75,7 @@ public final class MergePlan {
     private static List<Sample> samples(List<Run> runs) {
         List<Sample> samples = new ArrayList<>();
         forEachInput(runs, (run, renumbering) -> {
-            double keptShare = (double) run.coveredRows().sum() / run.rows();
+            double keptShare = (double) run.coveredRowCount() / run.rows();
             for (Shard shard : run.shards()) {
                 double entries = keptShare * shard.entries() / shard.samples().size();
                 shard.samples().forEach(cut -> samples.add(new Sample(renumbering.toMerged(cut), entries)));
@@ -97,12 +97,12 @@ public final class MergePlan {
     private static void forEachInput(List<Run> runs, BiConsumer<Run, Renumbering> action) {
         long base = 0;
         for (Run run : runs) {
-            int rows = run.coveredRows().sum();
+            long rows = run.coveredRowCount();
             if (base + rows > Run.MAX_ROWS) {
                 throw new IllegalArgumentException("Cannot merge more than " + Run.MAX_ROWS + " rows into one run");
             }
             if (rows > 0) {
-                action.accept(run, Renumbering.of(run, (int) base));
+                action.accept(run, Renumbering.of(run, base));
             }
             base += rows;
         }

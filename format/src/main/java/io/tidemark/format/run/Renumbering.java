@@ -1,6 +1,6 @@
 package io.tidemark.format.run;
 
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Maps the ordinals of one input of a merge to those of the merged run. The mapping keeps their order.
@@ -10,13 +10,13 @@ import java.util.stream.IntStream;
  *     the first stretch is kept, and may be empty
  * @param droppedBefore for each stretch, how many rows before it are dropped
  */
-public record Renumbering(int base, int[] starts, int[] droppedBefore) {
-    static Renumbering of(Run run, int base) {
-        IntStream.Builder starts = IntStream.builder().add(0);
-        IntStream.Builder droppedBefore = IntStream.builder().add(0);
+public record Renumbering(long base, long[] starts, long[] droppedBefore) {
+    static Renumbering of(Run run, long base) {
+        LongStream.Builder starts = LongStream.builder().add(0);
+        LongStream.Builder droppedBefore = LongStream.builder().add(0);
         boolean dropping = false;
-        int ordinal = 0;
-        int dropped = 0;
+        long ordinal = 0;
+        long dropped = 0;
         for (int file = 0; file < run.fileIds().length; file++) {
             if (dropping != (run.fileIds()[file] == Run.DROPPED)) {
                 dropping = !dropping;
@@ -34,17 +34,17 @@ public record Renumbering(int base, int[] starts, int[] droppedBefore) {
 
     /** The place of an input's cut in the merged order; a dropped row stands for the next kept one. */
     Cut toMerged(Cut cut) {
-        int ordinal = Math.max(0, Math.min(cut.ordinal(), rows()));
+        long ordinal = Math.max(0, Math.min(cut.ordinal(), rows()));
         int stretch = stretchOf(ordinal);
         return new Cut(cut.key(), base + (kept(stretch) ? ordinal : starts[stretch]) - droppedBefore[stretch]);
     }
 
     /** Renumbers a block's entries and removes the dropped ones. */
     void apply(Block block, ShardReader shard) {
-        int[] ordinals = block.ordinals;
-        int rows = rows();
+        long[] ordinals = block.ordinals;
+        long rows = rows();
         for (int i = 0; i < block.size; i++) {
-            if (Integer.compareUnsigned(ordinals[i], rows) >= 0) {
+            if (Long.compareUnsigned(ordinals[i], rows) >= 0) {
                 throw shard.noSuchRow(ordinals[i]);
             }
         }
@@ -61,11 +61,11 @@ public record Renumbering(int base, int[] starts, int[] droppedBefore) {
         block.removeDropped();
     }
 
-    private int rows() {
+    private long rows() {
         return starts[starts.length - 1];
     }
 
-    private int stretchOf(int ordinal) {
+    private int stretchOf(long ordinal) {
         return Search.lastAtMost(starts, droppedBefore.length, ordinal);
     }
 

@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
  */
 public record Run(long[] fileIds, int[] fileRows, List<Shard> shards) {
     public static final long DROPPED = -1;
-    public static final int MAX_ROWS = Integer.MAX_VALUE;
+    public static final long MAX_ROWS = (1L << 48) - 1;
+
+/** Of a run that one task sorts. Larger ones come from merges. */
+public static final int MAX_SORTED_ROWS = Integer.MAX_VALUE;
 
     /** The run that merging {@code inputs} in this order gives: their files, less the dropped ones. */
     public static Run merged(List<Run> inputs, List<Shard> shards) {
@@ -47,7 +50,10 @@ public record Run(long[] fileIds, int[] fileRows, List<Shard> shards) {
                 .map(i -> fileRows[i]);
     }
 
-    public long bytes() {
+    /** The rows of the files that are not dropped. */
+public long coveredRowCount() { return coveredRows().asLongStream().sum(); }
+
+public long bytes() {
         return shards.stream().mapToLong(shard -> shard.slice().length()).sum();
     }
 }

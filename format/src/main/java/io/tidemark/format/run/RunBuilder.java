@@ -3,7 +3,7 @@ package io.tidemark.format.run;
 import io.tidemark.core.Buffers;
 import io.tidemark.format.key.KeyBatch;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a one-shard run in memory, from the rows of one file in their order. For files that are small. */
@@ -33,7 +33,7 @@ public final class RunBuilder {
     public void addHashes(long[] hashes) {
         HashBlock block = new HashBlock();
         block.hashes = hashes;
-        block.ordinals = IntStream.range(0, hashes.length).toArray();
+        block.ordinals = LongStream.range(0, hashes.length).toArray();
         unfinished().sorter.add(block, 0, hashes.length);
         rows = hashes.length;
     }

@@ -191,7 +191,7 @@ public final class RunReader {
         private final LongPredicate wanted;
         private final Visitor visitor;
         private final Block block;
-        private int @Nullable [] fileStarts;
+        private long @Nullable [] fileStarts;
         private int blocks;
 
         Walk(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
@@ -222,7 +222,7 @@ public final class RunReader {
             if (!Arrays.equals(floor.key(), ceiling.key())) {
                 return true;
             }
-            int[] starts = fileStarts();
+            long[] starts = fileStarts();
             int files = starts.length - 1;
             for (int file = Search.lastAtMost(starts, files, floor.ordinal());
                     file < files && starts[file] <= ceiling.ordinal();
@@ -258,19 +258,19 @@ public final class RunReader {
         private void report(Span span, ShardReader shard) {
             int end = span.to() == null ? block.size : block.rank(span.to());
             for (int entry = block.rank(span.from()); entry < end; entry++) {
-                int[] starts = fileStarts();
-                int ordinal = block.ordinals[entry];
+                long[] starts = fileStarts();
+                long ordinal = block.ordinals[entry];
                 if (ordinal < 0 || ordinal >= starts[starts.length - 1]) {
                     throw shard.noSuchRow(ordinal);
                 }
                 int file = Search.lastAtMost(starts, starts.length - 1, ordinal);
                 if (run.fileIds()[file] != Run.DROPPED) {
-                    visitor.visit(block, entry, run.fileIds()[file], ordinal - starts[file]);
+                    visitor.visit(block, entry, run.fileIds()[file], (int) (ordinal - starts[file]));
                 }
             }
         }
 
-        private int[] fileStarts() {
+        private long[] fileStarts() {
             if (fileStarts == null) {
                 int files = run.fileRows().length;
                 fileStarts = files < CACHE_STARTS_FROM_FILES
@@ -278,13 +278,13 @@ public final class RunReader {
                         : cache.get(
                                 new FileStartsKey(run.shards().get(0).address(), files),
                                 this::sumRows,
-                                starts -> (long) Integer.BYTES * starts.length);
+                                starts -> (long) Long.BYTES * starts.length);
             }
             return fileStarts;
         }
 
-        private int[] sumRows() {
-            int[] starts = new int[run.fileRows().length + 1];
+        private long[] sumRows() {
+            long[] starts = new long[run.fileRows().length + 1];
             for (int file = 0; file < run.fileRows().length; file++) {
                 starts[file + 1] = starts[file] + run.fileRows()[file];
             }

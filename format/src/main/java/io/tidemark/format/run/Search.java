@@ -33,10 +33,10 @@ public final class Search {
     }
 
     /** The last of the first {@code count} ascending values that is at most {@code value}; the first one must be. */
-    static int lastAtMost(int[] values, int count, int value) {
+    static int lastAtMost(long[] values, int count, long value) {
         int low = 0;
         for (int left = count; left > 1; left -= left / 2) {
-            low += (left / 2) & ~((value - values[low + left / 2]) >> 31);
+            low += (left / 2) & ~(int) ((value - values[low + left / 2]) >> 63);
         }
         return low;
     }

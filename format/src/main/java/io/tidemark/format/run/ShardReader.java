@@ -167,7 +167,7 @@ public final class ShardReader {
         }
     }
 
-    DamagedObjectException noSuchRow(int ordinal) {
+    DamagedObjectException noSuchRow(long ordinal) {
         return new DamagedObjectException(slice.location(), "it names row " + ordinal + ", which its run lacks");
     }
 }

@@ -76,7 +76,7 @@ final class SortedBlock extends Block {
             streams.gaps = new long[size];
         }
         if (ordinals.length < size) {
-            ordinals = new int[size];
+            ordinals = new long[size];
         }
     }
 
@@ -93,9 +93,9 @@ final class SortedBlock extends Block {
             throw new IllegalArgumentException("its keys have " + entry + " entries, not " + size);
         }
         firstEntries[keys] = size;
-        int ordinal = 0;
+        long ordinal = 0;
         for (int i = 0; i < size; i++) {
-            ordinal = (ordinal & ordinals[i]) + (int) gaps[i];
+            ordinal = (ordinal & ordinals[i]) + gaps[i];
             ordinals[i] = ordinal;
         }
     }
@@ -188,9 +188,9 @@ final class SortedBlock extends Block {
         for (int key = 0; key < keys; key++) {
             int keyEnd = keyOffsets[key + 1];
             for (; entry < firstEntries[key + 1]; entry++) {
-                int ordinal = ordinals[entry];
+                long ordinal = ordinals[entry];
                 ordinals[kept] = ordinal;
-                kept += ~ordinal >>> 31;
+                kept += (int) (~ordinal >>> 63);
             }
             if (kept > firstEntries[keptKeys]) {
                 System.arraycopy(keyBytes, keyStart, keyBytes, keyOffsets[keptKeys], keyEnd - keyStart);

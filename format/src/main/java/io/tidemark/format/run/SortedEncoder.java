@@ -31,7 +31,7 @@ final class SortedEncoder implements BlockEncoder {
     private int keyStart;
     private byte[] ownKey = {};
     private int keyLength = -1;
-    private int previousOrdinal;
+    private long previousOrdinal;
 
     private Cut floor = Cut.START;
     private long[] sharedLengths = {};
@@ -94,11 +94,11 @@ final class SortedEncoder implements BlockEncoder {
         keyStart = 0;
     }
 
-    private Cut cutAtKey(int length, int ordinal) {
+    private Cut cutAtKey(int length, long ordinal) {
         return new Cut(Arrays.copyOfRange(keySource, keyStart, keyStart + length), ordinal);
     }
 
-    void add(int[] ordinals, int from, int to) {
+    void add(long[] ordinals, int from, int to) {
         if (to - from == 1 && size < Math.min(blockEntries, gaps.length)) {
             gaps[size++] = ordinals[from] - previousOrdinal;
             previousOrdinal = ordinals[from];
@@ -107,7 +107,7 @@ final class SortedEncoder implements BlockEncoder {
         }
     }
 
-    private void addMany(int[] ordinals, int from, int to) {
+    private void addMany(long[] ordinals, int from, int to) {
         for (int next = from; next < to; ) {
             if (size == blockEntries) {
                 flush();
@@ -118,7 +118,7 @@ final class SortedEncoder implements BlockEncoder {
             if (gaps.length < size + taken) {
                 gaps = Arrays.copyOf(gaps, 2 * size + taken);
             }
-            int previous = previousOrdinal;
+            long previous = previousOrdinal;
             for (int i = 0; i < taken; i++) {
                 gaps[size + i] = ordinals[next + i] - previous;
                 previous = ordinals[next + i];

@@ -120,7 +120,7 @@ class RunDamageTest {
         if (!inBlock) {
             scramble(body, body.length);
         }
-        shard.writeBytes(Directory.ENVELOPE.seal(body));
+        shard.writeBytes(Directory.NARROW.seal(body));
         return shard.toByteArray();
     }
 
