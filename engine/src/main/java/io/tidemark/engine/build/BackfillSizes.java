@@ -1,13 +1,18 @@
 package io.tidemark.engine.build;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Layout;
+import java.util.List;
+import io.tidemark.format.run.Cut;
 
 /**
- * How a backfill divides its work. Large pieces are cheaper, since each stores a repeated key once and every range reads
+ * How a backfill of up to two billion rows divides its work. Large pieces are cheaper, since each stores a repeated key once and every range reads
  * from every piece. But the last one to finish keeps all slots waiting, so pieces shrink as the work runs out.
  *
  * @param taskRows as in the settings
  * @param rowsPerSecond the build's limit, or 0
  */
-record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
+record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes {
     /** Bounds the pieces and the ranges of a segment, and so the reads of its merge. */
     static final int MAX_FAN = 512;
 
@@ -25,8 +30,8 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
         slots = Math.max(1, slots);
     }
 
-    /** @param rowsLeft those of this piece and all after it, later segments included */
-    long pieceRows(long segmentRows, long rowsLeft) {
+    @Override
+public long pieceRows(long segmentRows, long rowsLeft) {
         long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
         long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
@@ -35,7 +40,19 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
         return Math.max(Math.min(wanted, allowed), segmentRows / MAX_FAN);
     }
 
-    /** Ranges are of one size, so they come in whole rounds over the slots. */
+    @Override
+public int mostFiles(int files) { return Math.max(IndexTasks.FILES_PER_TASK, files / MAX_FAN); }
+
+@Override
+public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) { return MergePlan.cuts(layout, pieces, ranges(segmentRows, pieces.size())); }
+
+@Override
+public IndexFiles.Purpose purpose(boolean wholeSegment, long rows) { return wholeSegment && isSmall(rows) ? IndexFiles.Purpose.SEGMENT : IndexFiles.Purpose.PIECE; }
+
+@Override
+public boolean mayQueue(int place, int pieces, int unfinished) { return true; }
+
+/** Ranges are of one size, so they come in whole rounds over the slots. */
     int ranges(long segmentRows, int pieces) {
         if (pieces == 1 && isSmall(segmentRows)) {
             return 1;
@@ -48,7 +65,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) {
     }
 
     /** One task sorts this much in about the time that it takes to hand out a merge, and its piece needs none. */
-    boolean isSmall(long segmentRows) {
+    private boolean isSmall(long segmentRows) {
         return segmentRows <= taskRows / SMALL_SEGMENT_SHARE_OF_TASK_ROWS;
     }
 

@@ -1,4 +1,5 @@
 package io.tidemark.engine.build;
+import io.tidemark.format.run.RunUse;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
@@ -17,7 +18,9 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
     public enum Purpose {
         /** An input for a backfill's merge. */
         PIECE,
-        /** All of a backfill's segment, which needs no merge. */
+/** The same for a large backfill. */
+PIECE_OF_MANY,
+/** All of a backfill's segment, which needs no merge. */
         SEGMENT,
         /** A run for files that came after the plan. */
         LATER_FILES
@@ -30,10 +33,14 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        boolean piece = purpose == Purpose.PIECE;
+        RunUse use = switch (purpose) {
+case PIECE -> RunUse.PIECE;
+case PIECE_OF_MANY -> RunUse.PIECE_OF_MANY;
+case SEGMENT, LATER_FILES -> RunUse.FINAL;
+};
         return new Shards(
-                node.runWriter().index(index, files, piece, output.names(node, "run")),
-                piece ? node.pieces().url() : null);
+                node.runWriter().index(index, files, use, output.names(node, "run")),
+                use == RunUse.FINAL ? null : node.pieces().url());
     }
 
     @Override

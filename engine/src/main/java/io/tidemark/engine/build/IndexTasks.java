@@ -25,29 +25,17 @@ public final class IndexTasks {
 
     static CompletableFuture<Run> index(
             Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
-        return index(job, group, index, files, purpose, _ -> {});
-    }
+return write(job, group, index, files, purpose).thenApply(written -> runOf(files, written));
+}
 
-    static CompletableFuture<Run> index(
-            Job job,
-            TaskGroup group,
-            IndexSpec index,
-            List<DataFile> files,
-            IndexFiles.Purpose purpose,
-            Consumer<Shards> onWritten) {
-        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
-        int[] rows = files.stream().mapToInt(DataFile::rows).toArray();
-        CompletableFuture<Shards> shards = files.isEmpty()
-                ? CompletableFuture.completedFuture(new Shards(List.of()))
-                : job.run(
-                        new IndexFiles(
-                                index, files.stream().map(DataFile::source).toList(), purpose, job.output()),
-                        group);
-        return shards.thenApply(written -> {
-            onWritten.accept(written);
-            return new Run(ids, rows, written.list());
-        });
-    }
+static CompletableFuture<Shards> write(Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
+return files.isEmpty() ? CompletableFuture.completedFuture(new Shards(List.of()))
+: job.run(new IndexFiles(index, files.stream().map(DataFile::source).toList(), purpose, job.output()), group);
+}
+
+static Run runOf(List<DataFile> files, Shards written) {
+return new Run(files.stream().mapToLong(DataFile::id).toArray(), files.stream().mapToInt(DataFile::rows).toArray(), written.list());
+}
 
     public static CompletableFuture<List<Shard>> merge(
             Job job,

@@ -1,4 +1,5 @@
 package io.tidemark.engine.build;
+import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
@@ -31,11 +32,11 @@ public record MergeRange(
                         .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
             }
         }
-        return node.pieces().merge(node, byLocation, store -> merge(node, Enclosure.before(store, enclosures)));
+        return node.pieces().merge(node, byLocation, (store, prefetch) -> merge(node, Enclosure.before(store, enclosures), prefetch));
     }
 
-    private Shards merge(NodeContext node, ObjectStore store) {
-        RunMerger merger = new RunMerger(store, node.scheduler(), node.cache());
+    private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {
+        RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache());
         return new Shards(merger.merge(layout, range, output.names(node, "run")));
     }
 

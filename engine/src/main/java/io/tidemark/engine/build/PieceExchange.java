@@ -1,4 +1,12 @@
 package io.tidemark.engine.build;
+import java.util.Collections;
+import io.tidemark.engine.job.Groups;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
@@ -18,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a backfill's pieces from the memory of the workers that made them. The store has every piece too, and a merge
+ * Reads a backfill's pieces from the workers that made them. The store has every piece too, and a merge
  * checks what it reads, so a keeper that is lost, frozen, forgetful or wrong costs only a little time.
  */
 public final class PieceExchange {
@@ -32,14 +40,20 @@ public final class PieceExchange {
     private static final long PATIENCE_NANOS_PER_BYTE = 100;
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
 
-    /** With this many a firewall is likely, and finding each of hundreds silent would take longer than the merge. */
-    private static final int MOST_SHUNNED = 8;
+    /** With this many, and fewer that answer, a firewall is likely. Finding each of hundreds silent would take longer than the merge. */
+private static final int MOST_SHUNNED = 8;
+
+private static final int PARALLEL_REQUESTS = 16;
+private static final double BYTES_PER_REQUEST = 2 << 20;
 
     /** In the cache, marks a piece that its keeper has let go. */
-    private record Forgotten(OwnObject origin) implements CacheKey {}
+    private record Forgotten(OwnObject origin) implements CacheKey {
+static Forgotten of(Slice slice) { return new Forgotten(new OwnObject(slice.location())); }
+}
 
     private final @Nullable String url;
     private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
+private final Set<String> answering = ConcurrentHashMap.newKeySet();
 
     /** @param url where this node serves its own pieces, if it does */
     public PieceExchange(@Nullable String url) {
@@ -50,66 +64,109 @@ public final class PieceExchange {
         return url;
     }
 
-    /** The keeper's end. The reply is the bytes, or empty if they are not all in its memory. It never reads the store. */
-    public static byte[] answer(NodeContext node, byte[] request) {
-        return node.runWriter().kept(Smile.read(request, Slice.class));
-    }
+/** The keeper's end. */
+public static byte[] answer(NodeContext node, byte[] request) {
+return PieceReply.answer(node.runWriter().keptPieces(), request);
+}
 
-    /**
-     * Runs a merge on the pieces in memory, and again on the store alone if a keeper's bytes fail its checks.
-     *
-     * @param keepers the URL of a worker for each piece, by its location, where one is known
-     */
-    public <R> R merge(NodeContext node, Map<String, String> keepers, Function<ObjectStore, R> merge) {
-        try {
-            return merge.apply(storeFor(node, keepers));
-        } catch (DamagedObjectException damage) {
-            String keeper = keepers.get(damage.location());
-            if (keeper == null) {
-                throw damage;
-            }
-            shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
-            R merged = merge.apply(node.store());
-            LOG.warn("Worker {} gave other bytes than the store has. {}", keeper, damage.getMessage());
-            return merged;
-        }
-    }
+/**
+ * Runs a merge on the workers' copies, and again on the store alone if a copy fails its checks.
+ *
+ * @param keepers the URL of a worker for each piece, by its location, where one is known
+ */
+public <R> R merge(NodeContext node, Map<String, String> keepers, BiFunction<ObjectStore, Prefetch, R> merge) {
+try {
+Copies copies = new Copies(node, keepers);
+return merge.apply(copies, copies);
+} catch (DamagedObjectException damage) {
+String keeper = keepers.get(damage.location());
+if (keeper == null) {
+throw damage;
+}
+shun(node, keeper);
+R merged = merge.apply(node.store(), Prefetch.NONE);
+LOG.warn("Worker {} gave other bytes than the store has. {}", keeper, damage.getMessage());
+return merged;
+}
+}
 
-    private ObjectStore storeFor(NodeContext node, Map<String, String> keepers) {
-        return new ForwardingStore(node.runWriter().storeWithKeptPieces()) {
-            @Override
-            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-                String keeper = keepers.get(slice.location());
-                if (keeper == null || keeper.equals(url) || !fetch(node, keeper, slice, target, targetOffset)) {
-                    inner.read(slice, etag, target, targetOffset);
-                }
-            }
-        };
-    }
+private void shun(NodeContext node, String keeper) {
+answering.remove(keeper);
+shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
+}
 
-    private boolean fetch(NodeContext node, String keeper, Slice slice, byte[] target, int targetOffset) {
-        long now = node.scheduler().nanoTime();
-        shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
-        Forgotten forgotten = new Forgotten(new OwnObject(slice.location()));
-        if (shunnedSinceNanos.containsKey(keeper)
-                || shunnedSinceNanos.size() >= MOST_SHUNNED
-                || node.cache().ifPresent(forgotten) != null) {
-            return false;
-        }
-        byte[] bytes;
-        try {
-            Duration patience = LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * slice.length());
-            bytes = node.transport().askWorker(keeper, Smile.write(slice), patience);
-        } catch (TidemarkException silent) {
-            shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
-            return false;
-        }
-        if (bytes.length != slice.length()) {
-            node.cache().get(forgotten, () -> true, _ -> slice.location().length());
-            return false;
-        }
-        node.metrics().counter(BYTES_FROM_PEERS).increment(bytes.length);
-        System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
-        return true;
-    }
+private boolean mayAsk(NodeContext node, String keeper) {
+long now = node.scheduler().nanoTime();
+shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
+return !shunnedSinceNanos.containsKey(keeper) && shunnedSinceNanos.size() < Math.max(MOST_SHUNNED, answering.size());
+}
+
+/** One merge's view of its pieces. */
+private final class Copies extends ForwardingStore implements Prefetch {
+private final NodeContext node;
+private final Map<String, String> keepers;
+
+Copies(NodeContext node, Map<String, String> keepers) {
+super(node.runWriter().keptPieces());
+this.node = node;
+this.keepers = keepers;
+}
+
+@Override
+public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+Read read = new Read(slice, target, targetOffset);
+if (keeperOf(slice) instanceof String keeper) {
+fetch(keeper, List.of(read));
+}
+if (!read.filled()) {
+inner.read(slice, etag, target, targetOffset);
+}
+}
+
+/** Asks each keeper once for all that it has. */
+@Override
+public void fill(List<Read> reads) {
+Map<String, List<Read>> byKeeper = new TreeMap<>();
+for (Read read : reads) {
+if (keeperOf(read.slice()) instanceof String keeper) {
+byKeeper.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(read);
+}
+}
+List<Map.Entry<String, List<Read>>> requests = new ArrayList<>();
+byKeeper.forEach((keeper, its) -> Groups.packed(its, read -> read.slice().length() / BYTES_PER_REQUEST).forEach(some -> requests.add(Map.entry(keeper, some))));
+// Merges start together, and would all ask the same worker first.
+Collections.shuffle(requests, node.scheduler().random());
+node.scheduler().map(requests, PARALLEL_REQUESTS, request -> {
+fetch(request.getKey(), request.getValue());
+return request;
+});
+}
+
+/** Null unless another worker is worth asking. */
+private @Nullable String keeperOf(Slice slice) {
+String keeper = keepers.get(slice.location());
+return keeper == null || keeper.equals(url) || node.cache().ifPresent(Forgotten.of(slice)) != null ? null : keeper;
+}
+
+private void fetch(String keeper, List<Read> reads) {
+if (!mayAsk(node, keeper)) {
+return;
+}
+long bytes = reads.stream().mapToLong(read -> read.slice().length()).sum();
+byte[] reply;
+try {
+reply = node.transport().askWorker(keeper, PieceReply.request(reads), LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes));
+} catch (TidemarkException silent) {
+shun(node, keeper);
+return;
+}
+if (!PieceReply.fill(reads, reply)) {
+shun(node, keeper);
+return;
+}
+answering.add(keeper);
+node.metrics().counter(BYTES_FROM_PEERS).increment(reply.length - reads.size());
+reads.stream().filter(read -> !read.filled()).map(Read::slice).forEach(slice -> node.cache().get(Forgotten.of(slice), () -> true, _ -> slice.location().length()));
+}
+}
 }

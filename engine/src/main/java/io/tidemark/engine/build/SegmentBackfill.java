@@ -1,4 +1,7 @@
 package io.tidemark.engine.build;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexFiles.Purpose;
@@ -30,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
 final class SegmentBackfill {
 
-    /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
-    private static final double MERGE_COST = 0.05;
+private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
 
     /** {@code begun} is the run so far of a file that is sorted in steps. */
     private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles) {}
@@ -41,7 +43,9 @@ final class SegmentBackfill {
     private final IndexSpec index;
     private final Pacer pacer;
     private final SteppedSort steps;
-    private final PieceKeepers keepers = new PieceKeepers();
+private long rowsLeftFromId = -1;
+private long rowsLeft;
+    
 
     SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
         this.term = term;
@@ -64,14 +68,22 @@ final class SegmentBackfill {
     private List<CompletableFuture<Run>> queueSorting(Segment segment, long rows) {
         TaskGroup group = new TaskGroup(Lane.BUILD);
         Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
-        // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
-        for (Gap gap : Groups.spread(unsorted(segment, rows), Gap::manyFiles)) {
-            sorting.put(gap.fromId(), job.vital(sortInTime(segment, gap, group).thenApply(run -> {
-                job.record(new PieceSorted(
-                        index.id(), segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), run)));
-                return run;
-            })));
-        }
+// Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
+List<Gap> gaps = Groups.spread(unsorted(segment, rows), Gap::manyFiles);
+AtomicInteger unfinished = new AtomicInteger();
+for (Gap gap : gaps) {
+BooleanSupplier inTurn = () -> job.failed() || sizes(rows).mayQueue(sorting.size(), gaps.size(), unfinished.get());
+while (!term.awaitCondition(LOOK_FOR_MORE_SLOTS, inTurn)) {
+job.check();
+}
+job.check();
+unfinished.incrementAndGet();
+sorting.put(gap.fromId(), job.vital(sortInTime(segment, rows, gap, group).thenApply(piece -> {
+unfinished.decrementAndGet();
+job.record(new PieceSorted(index.id(), segment.fromId(), piece));
+return piece.run();
+})));
+}
         term.board().seal(group);
         return List.copyOf(sorting.values());
     }
@@ -83,10 +95,10 @@ final class SegmentBackfill {
                                 .map(Segment.Piece::run),
                         job.awaitAll(sorting).stream())
                 .toList();
-        int ranges = sizes().ranges(rows, pieces.size());
+        
         // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
         TableState cut = term.record(
-                        new SegmentCut(index.id(), segment.fromId(), MergePlan.cuts(index.layout(), pieces, ranges)))
+                        new SegmentCut(index.id(), segment.fromId(), sizes(rows).cuts(index.layout(), pieces, rows)))
                 .state();
         return Objects.requireNonNull(
                 cut.index(index.id()).backfill().segments().get(segment.fromId()));
@@ -99,8 +111,14 @@ final class SegmentBackfill {
                 .sum();
     }
 
-    private BackfillSizes sizes() {
-        return new BackfillSizes(term.settings().taskRows(), term.board().slots(), pacer.rowsPerSecond());
+    /** Calls come in the order of the files, and after a takeover there may be hundreds, so each goes on from the last. */
+private long rowsFrom(long fromId) {
+rowsLeft = rowsLeftFromId < 0 ? retainedRows(fromId, term.state().index(index.id()).plan().fileIds()) : rowsLeft - retainedRows(rowsLeftFromId, fromId);
+rowsLeftFromId = fromId;
+return rowsLeft;
+}
+
+private Sizes sizes(long segmentRows) { return Sizes.of(segmentRows, term.settings(), term.board().slots(), pacer.rowsPerSecond());
     }
 
     private List<Gap> unsorted(Segment segment, long segmentRows) {
@@ -123,14 +141,14 @@ final class SegmentBackfill {
         }
         TableState state = term.state();
         List<DataFile> files = state.retainedFiles(fromId, toId).toList();
-        long rowsLeft = retainedRows(fromId, state.index(index.id()).plan().fileIds());
-        BackfillSizes sizes = sizes();
-        int mostFiles = Math.max(IndexTasks.FILES_PER_TASK, files.size() / BackfillSizes.MAX_FAN);
+        long left = rowsFrom(fromId);
+        Sizes sizes = sizes(segmentRows);
+        int mostFiles = sizes.mostFiles(files.size());
         long mostRowsAtOnce = steps.mostRowsAtOnce();
         long start = fromId;
         for (int next = 0; start < toId; ) {
             List<DataFile> group = Groups.firstOfRows(
-                    files.subList(next, files.size()), sizes.pieceRows(segmentRows, rowsLeft), mostFiles);
+                    files.subList(next, files.size()), sizes.pieceRows(segmentRows, left), mostFiles);
             // A file that is sorted in steps has a piece to itself.
             boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
             group = stepped
@@ -146,26 +164,26 @@ final class SegmentBackfill {
                     end,
                     stepped ? new Run(new long[0], new int[0], List.of()) : null,
                     group.size() > mostFiles / 2));
-            rowsLeft -= rows;
+            left -= rows;
             start = end;
         }
     }
 
-    private CompletableFuture<Run> sortInTime(Segment segment, Gap gap, TaskGroup group) {
+    private CompletableFuture<Segment.Piece> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
         if (gap.begun() instanceof Run begun) {
-            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group);
+            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group).thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
         }
         long rows = retainedRows(gap.fromId(), gap.toId());
         pacer.pay(job, rows);
         boolean whole = gap.fromId() == segment.fromId() && gap.toId() == segment.toId();
-        return sort(gap, whole && sizes().isSmall(rows) ? Purpose.SEGMENT : Purpose.PIECE, group);
+        return sort(gap, sizes(segmentRows).purpose(whole, rows), group);
     }
 
     /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */
-    private CompletableFuture<Run> sort(Gap gap, Purpose purpose, TaskGroup group) {
+    private CompletableFuture<Segment.Piece> sort(Gap gap, Purpose purpose, TaskGroup group) {
         List<DataFile> files =
                 term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
-        return IndexTasks.index(job, group, index, files, purpose, keepers::note)
+        return IndexTasks.write(job, group, index, files, purpose).thenApply(written -> new Segment.Piece(gap.fromId(), gap.toId(), IndexTasks.runOf(files, written), false, written.keeper()))
                 .exceptionallyCompose(failure -> {
                     boolean someExpired =
                             files.stream().anyMatch(file -> !term.state().retains(file.id()));
@@ -175,39 +193,7 @@ final class SegmentBackfill {
                 });
     }
 
-    private void merge(Segment segment) {
-        Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
-        if (cuts.points().isEmpty() && needsNoMerge(segment.pieceRuns())) {
-            job.record(new RangeMerged(
-                    index.id(),
-                    segment.fromId(),
-                    cuts.instant(),
-                    0,
-                    segment.pieceRuns().getFirst().shards()));
-            return;
-        }
-        List<RangeMerge> ranges = MergePlan.ranges(segment.pieceRuns(), cuts.points());
-        double costOfRange = MERGE_COST * IndexTasks.coveredRows(segment.pieceRuns()) / ranges.size();
-        TaskGroup group = new TaskGroup(Lane.BUILD);
-        keepers.retainAll(term.board().workerUrls());
-        List<CompletableFuture<Void>> merging = new ArrayList<>();
-        for (int number : IntStream.range(0, ranges.size())
-                .filter(i -> !segment.ranges().containsKey(i))
-                .toArray()) {
-            pacer.pay(job, costOfRange);
-            RangeMerge range = ranges.get(number);
-            merging.add(job.vital(IndexTasks.merge(job, group, index, range, keepers.of(range), List.of())
-                    .thenAccept(shards -> job.record(
-                            new RangeMerged(index.id(), segment.fromId(), cuts.instant(), number, shards)))));
-        }
-        term.board().seal(group);
-        job.awaitAll(merging);
-    }
-
-    /** One shard is in order, and with no dropped file its ordinals are those of the merged run. */
-    private static boolean needsNoMerge(List<Run> pieces) {
-        return pieces.size() == 1
-                && pieces.getFirst().shards().size() == 1
-                && IndexTasks.coveredRows(pieces) == pieces.getFirst().rows();
-    }
+private void merge(Segment segment) {
+new SegmentMerge(term, job, index, pacer, segment).run();
+}
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a task that writes index entries.
  *
- * @param keeper the URL of the worker that has them in its memory, if any does
+ * @param keeper the URL of the worker that keeps a copy of them, if any does
  */
 public record Shards(List<Shard> list, @Nullable String keeper) {
     public Shards(List<Shard> list) {

@@ -1,4 +1,8 @@
 package io.tidemark.engine.build;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import io.tidemark.format.run.Cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +53,8 @@ class PieceExchangeTest {
     private final CountingStore mergersStore = new CountingStore(store);
     private final AtomicInteger calls = new AtomicInteger();
     private final NodeContext keeper = worker("keeper", new CountingStore(store), request -> request);
-    private final Shards piece = new IndexFiles(INDEX, List.of(file()), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
+    private final ParquetSource file = file();
+private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
 
     @AfterEach
     void stop() {
@@ -98,7 +103,7 @@ class PieceExchangeTest {
         byte[] damaged = store.read(slice);
         damaged[damaged.length / 2] ^= 1;
         store.put(slice.location(), damaged);
-        assertThatThrownBy(() -> mergeAsking(request -> store.read(Smile.read(request, Slice.class))))
+        assertThatThrownBy(() -> mergeAsking(this::answerFromTheStore))
                 .isInstanceOf(DamagedObjectException.class)
                 .hasMessageContaining(slice.location());
     }
@@ -111,7 +116,7 @@ class PieceExchangeTest {
         Slice slice = piece.list().getFirst().slice().slice(0, 100);
         for (int i = 0; i < 500; i++) {
             byte[] read =
-                    cutOff.pieces().merge(cutOff, Map.of(slice.location(), "keeper-" + i), from -> from.read(slice));
+                    cutOff.pieces().merge(cutOff, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
             assertThat(read).isEqualTo(store.read(slice));
         }
         assertThat(calls).hasValue(8);
@@ -126,11 +131,53 @@ class PieceExchangeTest {
                         new Slice(kept.location(), 0, -1),
                         new Slice(kept.location(), 1, kept.length()),
                         new Slice(kept.location(), Long.MAX_VALUE, Long.MAX_VALUE)))
-                .allSatisfy(slice -> assertThat(PieceExchange.answer(keeper, Smile.write(slice)))
-                        .isEmpty());
+                .allSatisfy(slice -> assertThat(PieceExchange.answer(keeper, Smile.write(new PieceReply.Request(List.of(slice))))).containsExactly(0));
     }
 
-    private List<Integer> mergeAsking(UnaryOperator<byte[]> peer) {
+    @Test
+void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory() {
+List<Run> pieces = new ArrayList<>();
+Map<String, String> keepers = new HashMap<>();
+for (int i = 0; i < 5; i++) {
+List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT).run(keeper).list();
+pieces.add(new Run(new long[] {i}, new int[] {ROWS}, shards));
+shards.forEach(shard -> keepers.put(shard.slice().location(), "keeper"));
+}
+List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
+ClipPieces.Written clipped = new ClipPieces(Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT).run(keeper);
+NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
+
+Shards merged = new MergeClippings(Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT).run(merger);
+
+assertThat(calls).hasValue(1);
+assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(1);
+Shards expected = new MergeRange(Layout.HASH, MergePlan.ranges(pieces, cuts).get(7), List.of(), List.of(), OUTPUT).run(keeper);
+assertThat(merged.list()).extracting(Shard::checksum).containsExactly(expected.list().getFirst().checksum());
+}
+
+@Test
+void losingATenthOfManyKeepersLeavesTheOthersInUse() {
+AtomicInteger asked = new AtomicInteger();
+NodeContext merger = worker("merger", mergersStore, request -> {
+if (asked.incrementAndGet() % 10 == 0) {
+throw ErrorCode.UNAVAILABLE.error("No reply in time");
+}
+return PieceExchange.answer(keeper, request);
+});
+Slice slice = piece.list().getFirst().slice().slice(0, 100);
+for (int i = 0; i < 200; i++) {
+merger.pieces().merge(merger, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
+}
+
+assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(20);
+}
+
+private byte[] answerFromTheStore(byte[] request) {
+byte[] bytes = store.read(Smile.read(request, PieceReply.Request.class).slices().getFirst());
+return ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) 1).array();
+}
+
+private List<Integer> mergeAsking(UnaryOperator<byte[]> peer) {
         return mergeOn(worker("merger", mergersStore, peer));
     }
 

@@ -1,4 +1,5 @@
 package io.tidemark.engine.index;
+import java.util.stream.LongStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,14 @@ class MergePolicyTest {
         assertThat(rewrittenRows / (140_000 * 9_000.0)).isLessThan(12);
     }
 
-    /** Returns the mean number of runs meanwhile. */
+    @Test
+void theRunsOfAnEarlierReleasesBackfillBecomeOne() {
+for (int segment = 0; segment < 15; segment++) { add(2_000_000_000); }
+
+assertThat(policy.choose(runs)).containsExactly(runs);
+}
+
+/** Returns the mean number of runs meanwhile. */
     private double commit(int commits) {
         long sum = 0;
         for (int i = 0; i < commits; i++) {
@@ -44,6 +52,7 @@ class MergePolicyTest {
     }
 
     private void add(long rows) {
-        runs.add(new StoredRun(nextId, new Run(new long[] {nextId++}, new int[] {(int) rows}, List.of()), 0));
+        int[] files = LongStream.iterate(rows, left -> left > 0, left -> left - Integer.MAX_VALUE).mapToInt(left -> (int) Math.min(left, Integer.MAX_VALUE)).toArray();
+runs.add(new StoredRun(nextId++, new Run(new long[files.length], files, List.of()), 0));
     }
 }

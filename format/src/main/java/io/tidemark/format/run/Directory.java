@@ -153,7 +153,17 @@ Arrays.setAll(ordinals, cut -> wide ? body.getLong() : body.getInt());
         return keys.length < NARROW_FROM_KEY_BYTES ? this : new Directory(this, keyStart(from), keyStart(to));
     }
 
-    private int keyStart(int cut) {
+    /** The sealed directory of a shard that has only the blocks from one up to another. */
+byte[] excerpt(int from, int to) {
+DirectoryBuilder excerpt = new DirectoryBuilder(layout, piece);
+Cut ceiling = floor(to);
+for (int block = from; block < to; block++) {
+excerpt.add(blockEnds[block] - start(block), checksums[block], entries[block], floor(block), ceiling);
+}
+return excerpt.seal();
+}
+
+private int keyStart(int cut) {
         return cut == 0 ? 0 : keyEnds[cut - 1];
     }
 

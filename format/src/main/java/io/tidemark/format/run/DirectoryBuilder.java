@@ -24,9 +24,13 @@ final class DirectoryBuilder {
     }
 
     void add(byte[] block, int length, int entries, Cut floor, Cut lastEntry) {
-        blockBytes = Math.addExact(blockBytes, length);
+add(length, Envelope.checksum(block, 0, length), entries, floor, lastEntry);
+}
+
+void add(int length, int checksum, int entries, Cut floor, Cut lastEntry) {
+blockBytes = Math.addExact(blockBytes, length);
         floorBytes += floor.key().length;
-        blocks.add(new Item(entries, blockBytes, Envelope.checksum(block, 0, length), floor));
+        blocks.add(new Item(entries, blockBytes, checksum, floor));
         last = lastEntry;
     }
 

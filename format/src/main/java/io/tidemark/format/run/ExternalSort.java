@@ -31,17 +31,17 @@ final class ExternalSort {
         this.limits = limits;
     }
 
-    List<Shard> sort(Layout layout, List<FileKeys> files, boolean piece, Supplier<String> newLocation) {
+    List<Shard> sort(Layout layout, List<FileKeys> files, RunUse use, Supplier<String> newLocation) {
         long rows = files.stream().mapToLong(FileKeys::rows).sum();
         if (rows > Run.MAX_SORTED_ROWS) {
             throw new IllegalArgumentException("Cannot index " + rows + " rows in one task");
         }
-        Sorted sorted = sortInParts(layout, files, 0, (int) rows, piece, newLocation);
-        if (piece || sorted.inOrder()) {
+        Sorted sorted = sortInParts(layout, files, 0, (int) rows, use, newLocation);
+        if (use != RunUse.FINAL || sorted.inOrder()) {
             return sorted.shards();
         }
         Run parts = new Run(new long[] {0}, new int[] {(int) rows}, sorted.shards());
-        RunMerger merger = new RunMerger(store, scheduler, new ReadCache(scheduler, limits.mergeReadBytes()), limits);
+        RunMerger merger = new RunMerger(store, Prefetch.NONE, scheduler, new ReadCache(scheduler, limits.mergeReadBytes()), limits);
         // A range at a time, so that only a part of the directories is held.
         List<Cut> cuts =
                 MergePlan.cuts(layout, List.of(parts), 1 + parts.shards().size() / PARTS_PER_RANGE);
@@ -55,7 +55,7 @@ final class ExternalSort {
 
     /** More shards for a piece that has {@code rowsBefore} rows so far. */
     List<Shard> extend(Layout layout, int rowsBefore, FileKeys more, Supplier<String> newLocation) {
-        return sortInParts(layout, List.of(more), rowsBefore, rowsBefore + more.rows(), true, newLocation)
+        return sortInParts(layout, List.of(more), rowsBefore, rowsBefore + more.rows(), RunUse.PIECE, newLocation)
                 .shards();
     }
 
@@ -63,10 +63,9 @@ final class ExternalSort {
             Layout layout,
             List<FileKeys> files,
             int firstOrdinal,
-            int rows,
-            boolean piece,
+            int rows, RunUse use,
             Supplier<String> newLocation) {
-        try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, piece)) {
+        try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use)) {
             EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout, new Strides(scheduler::giveWay)));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             writer.startAt(firstOrdinal);

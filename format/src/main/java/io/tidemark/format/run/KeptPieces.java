@@ -1,66 +1,86 @@
 package io.tidemark.format.run;
-
 import io.tidemark.core.Buffers;
-import io.tidemark.store.ObjectStore;
+import java.io.IOException;
 import io.tidemark.store.Slice;
-import io.tidemark.store.wrapper.ForwardingStore;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import io.tidemark.store.ObjectStore;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
+import io.tidemark.format.tail.Scratch;
+import java.util.List;
+import org.slf4j.Logger;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A store that remembers the last pieces that this process wrote, so that merges need not read them
- * back. It takes over the buffers that were sent, which costs no copy. The store stays the only durable place.
+ * A store that remembers the last pieces that this process wrote, so that merges need not read them back. The store stays
+ * the only durable place, and merges check what they read.
  */
-final class KeptPieces extends ForwardingStore {
-    private static final byte[] NONE = {};
+public final class KeptPieces extends ForwardingStore {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptPieces.class);
 
-    private record Part(String location, long offset, byte[] buffer, int length) {}
+    /** A buffer that was sent to the store. Taking it over costs no copy. */
+    private static final class InMemory implements Scratch.Kept {
+        private byte @Nullable [] buffer;
 
-    private final long budgetBytes;
-    private final Deque<Part> oldestFirst = new ArrayDeque<>();
-    private final Map<String, NavigableMap<Long, Part>> byLocation = new HashMap<>();
-    private long heldBytes;
-    private boolean used;
+        InMemory(byte[] buffer) {
+            this.buffer = buffer;
+        }
 
-    KeptPieces(ObjectStore store, long budgetBytes) {
+        @Override
+        public synchronized void read(int offset, byte[] target, int targetOffset, int length) throws IOException {
+            if (buffer == null) {
+                throw new IOException("The piece was let go");
+            }
+            System.arraycopy(buffer, offset, target, targetOffset, length);
+        }
+
+        @Override
+        public synchronized void free() {
+            Buffers.giveBack(Objects.requireNonNull(buffer));
+            buffer = null;
+        }
+    }
+
+    private final PieceSpace space;
+    private final PieceShelf memory;
+    private final PieceShelf disk;
+    private final AtomicBoolean warned = new AtomicBoolean();
+
+    KeptPieces(ObjectStore store, long heapBytes) {
+        this(store, PieceSpace.inHeap(heapBytes));
+    }
+
+    KeptPieces(ObjectStore store, PieceSpace space) {
         super(store);
-        this.budgetBytes = budgetBytes;
+        this.space = space;
+        this.memory = new PieceShelf(space.memoryBytes());
+        this.disk = new PieceShelf(space.diskBytes());
     }
 
     /** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
-    synchronized void keep(String location, long offset, byte[] buffer, int length) {
-        Part part = new Part(location, offset, buffer, length);
-        oldestFirst.add(part);
-        byLocation.computeIfAbsent(location, unused -> new TreeMap<>()).put(offset, part);
-        heldBytes += buffer.length;
-        used = true;
-        while (heldBytes > budgetBytes) {
-            forget(oldestFirst.remove());
-        }
+    void keep(String location, long offset, byte[] buffer, int length) {
+        memory.add(new PieceShelf.Part(location, offset, length, buffer.length, new InMemory(buffer)));
     }
 
-    /** Lets everything go, unless something was kept or read from memory since the last call. */
-    synchronized void forgetIfUnused() {
-        while (!used && !oldestFirst.isEmpty()) {
-            forget(oldestFirst.remove());
+    /** As {@link #keep}. */
+    void keepOnDisk(String location, long offset, byte[] buffer, int length) {
+        try {
+            if (length <= space.diskBytes()) {
+                disk.add(new PieceShelf.Part(location, offset, length, length, space.disk().keepCopy(buffer, length)));
+            }
+        } catch (IOException e) {
+            if (warned.compareAndSet(false, true)) {
+                LOG.warn("Cannot keep a build's pieces on the disk, so merges read the store: {}", e.toString());
+            }
         }
-        used = false;
+        Buffers.giveBack(buffer);
     }
 
-    private void forget(Part part) {
-        NavigableMap<Long, Part> parts = Objects.requireNonNull(byLocation.get(part.location()));
-        parts.remove(part.offset());
-        if (parts.isEmpty()) {
-            byLocation.remove(part.location());
-        }
-        heldBytes -= part.buffer().length;
-        Buffers.giveBack(part.buffer());
+    /** Lets the pieces go, unless one was kept or read since the last call. */
+    public void forgetIfUnused() {
+        memory.forgetIfUnused();
+        disk.forgetIfUnused();
     }
 
     @Override
@@ -70,36 +90,28 @@ final class KeptPieces extends ForwardingStore {
         }
     }
 
-    /** The slice's bytes, or none unless all of them are here. */
-    synchronized byte[] kept(Slice slice) {
-        NavigableMap<Long, Part> parts = byLocation.get(slice.location());
-        if (parts == null || slice.offset() < parts.firstKey() || slice.length() < 0) {
-            return NONE;
-        }
-        Part last = parts.lastEntry().getValue();
-        if (slice.length() > last.offset() + last.length() - slice.offset()) {
-            return NONE;
-        }
-        byte[] bytes = new byte[(int) slice.length()];
-        return copy(slice, bytes, 0) ? bytes : NONE;
+    /** Whether all of the slice is here, for now. */
+    public boolean has(Slice slice) {
+        return !partsOf(slice).isEmpty();
     }
 
-    /** Returns false unless all of the slice is here. */
-    private synchronized boolean copy(Slice slice, byte[] target, int targetOffset) {
-        NavigableMap<Long, Part> parts = byLocation.get(slice.location());
-        for (int copied = 0; copied < slice.length(); ) {
-            long offset = slice.offset() + copied;
-            Map.Entry<Long, Part> found = parts == null ? null : parts.floorEntry(offset);
-            if (found == null || offset >= found.getKey() + found.getValue().length()) {
-                return false;
+    /** Returns false unless all of the slice is here. It never reads the store. */
+    public boolean copy(Slice slice, byte[] target, int targetOffset) {
+        List<PieceShelf.Part> parts = partsOf(slice);
+        try {
+            for (PieceShelf.Part part : parts) {
+                long from = Math.max(slice.offset(), part.offset());
+                long to = Math.min(slice.offset() + slice.length(), part.end());
+                part.bytes().read((int) (from - part.offset()), target, targetOffset + (int) (from - slice.offset()), (int) (to - from));
             }
-            Part part = found.getValue();
-            int skipped = (int) (offset - part.offset());
-            int length = (int) Math.min(slice.length() - copied, part.length() - skipped);
-            System.arraycopy(part.buffer(), skipped, target, targetOffset + copied, length);
-            copied += length;
-            used = true;
+        } catch (IOException lost) {
+            return false;
         }
-        return true;
+        return !parts.isEmpty();
+    }
+
+    private List<PieceShelf.Part> partsOf(Slice slice) {
+        List<PieceShelf.Part> inMemory = memory.find(slice);
+        return inMemory.isEmpty() ? disk.find(slice) : inMemory;
     }
 }

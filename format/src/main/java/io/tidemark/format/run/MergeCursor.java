@@ -1,4 +1,7 @@
 package io.tidemark.format.run;
+import java.util.Optional;
+import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.store.Slice;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
@@ -23,7 +26,8 @@ final class MergeCursor {
     private final Block block;
 
     private List<MergeBuffer.Region> regions = List.of();
-    private int chunksRead;
+    private Prefetch.@Nullable Read firstRead;
+private int chunksRead;
     private int nextBlock;
     private int nextEntry;
     private ShardReader.@Nullable Chunk chunk;
@@ -34,22 +38,15 @@ final class MergeCursor {
             Scheduler scheduler,
             ShardReader shard,
             Renumbering renumbering,
-            RangeMerge range,
-            Block block) {
+            Cut from, @Nullable Cut to, Block block) {
         this.store = store;
         this.scheduler = scheduler;
         this.renumbering = renumbering;
-        this.from = range.from();
+        this.from = from;
         this.block = block;
-        Directory directory = shard.directory();
-        IntFunction<Cut> floors = index -> renumbering.toMerged(directory.floor(index));
-        Cut to = range.to();
-        this.nextBlock = Math.max(
-                0, Search.first(0, directory.blocks(), i -> floors.apply(i).compareTo(from) > 0) - 1);
-        this.endBlock = Search.first(
-                nextBlock,
-                directory.blocks(),
-                i -> to != null && floors.apply(i).compareTo(to) >= 0);
+BlockRange blocks = BlockRange.of(shard.directory(), renumbering, from, to);
+this.nextBlock = blocks.from();
+this.endBlock = blocks.to();
         this.shard = shard.narrowed(nextBlock, endBlock);
     }
 
@@ -66,10 +63,22 @@ final class MergeCursor {
                         .sum();
     }
 
-    /** Reads the first chunk. */
-    MergeCursor start(MergeBuffer buffer) {
-        regions = buffer.regionsFor(wantedBytes());
-        if (nextBlock < endBlock) {
+    /** Takes its memory. Returns the read of the first chunk, which others may do for it before {@link #start}. */
+Optional<Prefetch.Read> prepare(MergeBuffer buffer) {
+regions = buffer.regionsFor(wantedBytes());
+if (!regions.isEmpty()) {
+MergeBuffer.Region region = regions.get(0);
+Slice slice = shard.sliceOf(nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()));
+firstRead = slice.length() > region.length() ? null : new Prefetch.Read(slice, region.bytes(), region.start());
+}
+return Optional.ofNullable(firstRead);
+}
+
+MergeCursor start() {
+if (firstRead != null && firstRead.filled()) {
+MergeBuffer.Region region = regions.get(chunksRead++);
+chunk = shard.chunkIn(nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()), region.bytes(), region.start());
+} else if (nextBlock < endBlock) {
             chunk = read(nextBlock);
         }
         return this;

@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.format.key.KeyHash;
 import java.util.ArrayList;
@@ -61,14 +62,27 @@ public final class MergePlan {
             shardsByRange.forEach((range, shards) -> inputs.get(range).add(new RangeMerge.Input(renumbering, shards)));
         });
         return IntStream.rangeClosed(0, cuts.size())
-                .mapToObj(range -> new RangeMerge(
-                        range == 0 ? Cut.START : cuts.get(range - 1),
-                        range == cuts.size() ? null : cuts.get(range),
+                .mapToObj(range -> new RangeMerge(from(cuts, range), to(cuts, range),
                         inputs.get(range)))
                 .toList();
     }
 
-    private static int rangeOf(Cut entry, List<Cut> cuts) {
+    /** The shards of all runs, in their order. */
+public static List<MergeSource> sources(List<Run> runs) {
+return MergeSource.of(ranges(runs, List.of()).get(0).inputs());
+}
+
+/** Where the range with this number begins. */
+public static Cut from(List<Cut> cuts, int range) {
+return range == 0 ? Cut.START : cuts.get(range - 1);
+}
+
+/** Null for the last range. */
+public static @Nullable Cut to(List<Cut> cuts, int range) {
+return range == cuts.size() ? null : cuts.get(range);
+}
+
+private static int rangeOf(Cut entry, List<Cut> cuts) {
         return Search.first(0, cuts.size(), cut -> cuts.get(cut).compareTo(entry) > 0);
     }
 

@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.HeapRoom;
@@ -26,55 +27,72 @@ public final class RunMerger {
     /** Visiting a sorted input costs more, so those windows are larger. */
     private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 8;
 
-    private record Source(ShardAddress address, Renumbering renumbering) {}
+/** A merge of clippings has so many inputs that it pays to hold all of each. */
+private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
 
-    private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
+private record Input(ShardReader shard, Renumbering renumbering) {}
 
-    private final KeptPieces store;
-    private final Scheduler scheduler;
-    private final ReadCache cache;
-    private final RunLimits limits;
+private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
 
-    public RunMerger(ObjectStore store, Scheduler scheduler, ReadCache cache) {
-        this(new KeptPieces(store, 0), scheduler, cache, RunLimits.DEFAULT);
-    }
+private final KeptPieces store;
+private final Prefetch prefetch;
+private final Scheduler scheduler;
+private final ReadCache cache;
+private final RunLimits limits;
 
-    RunMerger(KeptPieces store, Scheduler scheduler, ReadCache cache, RunLimits limits) {
-        this.store = store;
-        this.scheduler = scheduler;
-        this.cache = cache;
-        this.limits = limits;
-    }
+public RunMerger(ObjectStore store, Prefetch prefetch, Scheduler scheduler, ReadCache cache) {
+this(new KeptPieces(store, 0), prefetch, scheduler, cache, RunLimits.DEFAULT);
+}
 
-    /** Returns the range's shards in entry order, or none if it has no entry. */
-    public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
-        try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, false)) {
-            Workspace workspace = Workspace.take(layout, limits, writer);
-            List<MergeCursor> cursors = open(layout, range, workspace);
-            MergeBuffer buffer = new MergeBuffer(
-                    cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(cursors.size()));
-            moveWindows(
-                    layout,
-                    readEach(cursors.size(), number -> cursors.get(number).start(buffer)),
-                    range,
-                    workspace);
-            cursors.forEach(MergeCursor::end);
-            buffer.giveBack();
-            workspace.finish();
-            writer.endShard();
-            return writer.shards();
-        }
-    }
+RunMerger(KeptPieces store, Prefetch prefetch, Scheduler scheduler, ReadCache cache, RunLimits limits) {
+this.store = store;
+this.prefetch = prefetch;
+this.scheduler = scheduler;
+this.cache = cache;
+this.limits = limits;
+}
 
-    /** More than the least only where that spares costly requests. */
-    private int readBudget(int inputs) {
-        long ample = Math.max(
-                limits.mergeReadBytes() / LEAST_SHARE_OF_READ_BYTES,
-                2L * inputs * store.distance().worthwhileReadBytes());
-        return (int) Math.min(ample, limits.mergeReadBytes());
-    }
+/** Returns the range's shards in entry order, or none if it has no entry. */
+public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
+List<MergeSource> sources = MergeSource.of(range.inputs());
+IntFunction<Input> open = number -> {
+MergeSource source = sources.get(number);
+return new Input(range.isOnlyRange()
+? ShardReader.openOnce(store, cache, limits, layout, source.address())
+: ShardReader.open(store, cache, limits, layout, source.address()), source.renumbering());
+};
+return merge(layout, range.from(), range.to(), sources.size(), open, limits.mergeReadBytes(), newLocation);
+}
 
-    private static void moveWindows(Layout layout, List<MergeCursor> cursors, RangeMerge range, Workspace workspace) {
+/** The same, from the clippings of all inputs, in the inputs' order. */
+public List<Shard> merge(Layout layout, Cut from, @Nullable Cut to, List<Clipping> clippings, Supplier<String> newLocation) {
+IntFunction<Input> open = number -> new Input(ShardReader.of(clippings.get(number), layout), clippings.get(number).renumbering());
+return merge(layout, from, to, clippings.size(), open, MORE_READ_BYTES_FOR_CLIPPINGS * limits.mergeReadBytes(), newLocation);
+}
+
+private List<Shard> merge(Layout layout, Cut from, @Nullable Cut to, int inputs, IntFunction<Input> open, int mostReadBytes, Supplier<String> newLocation) {
+try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL)) {
+Workspace workspace = Workspace.take(layout, limits, writer);
+List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
+MergeBuffer buffer = new MergeBuffer(
+cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(inputs, mostReadBytes));
+prefetch.fill(cursors.stream().flatMap(cursor -> cursor.prepare(buffer).stream()).toList());
+moveWindows(layout, readEach(inputs, number -> cursors.get(number).start()), to, workspace);
+cursors.forEach(MergeCursor::end);
+buffer.giveBack();
+workspace.finish();
+writer.endShard();
+return writer.shards();
+}
+}
+
+/** More than the least only where that spares costly requests. */
+private int readBudget(int inputs, int mostBytes) {
+long ample = Math.max(mostBytes / LEAST_SHARE_OF_READ_BYTES, 2L * inputs * store.distance().worthwhileReadBytes());
+return (int) Math.min(ample, mostBytes);
+}
+
+    private static void moveWindows(Layout layout, List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
         int inputsPerBlock = layout == Layout.HASH ? HASH_INPUTS_PER_WINDOW_BLOCK : SORTED_INPUTS_PER_WINDOW_BLOCK;
@@ -84,32 +102,23 @@ public final class RunMerger {
                 BlockStart passed = starts.remove();
                 offer(starts, passed.cursor(), passed.block() + 1);
             }
-            Cut bound = starts.isEmpty() ? range.to() : starts.element().floor();
+            Cut bound = starts.isEmpty() ? to : starts.element().floor();
             cursors.forEach(cursor -> cursor.moveBelow(bound, workspace.sorter));
             workspace.sorter.drainTo(workspace.encoder);
         } while (!starts.isEmpty());
     }
 
-    private List<MergeCursor> open(Layout layout, RangeMerge range, Workspace workspace) {
-        List<Source> sources = range.inputs().stream()
-                .flatMap(input -> input.shards().stream().map(address -> new Source(address, input.renumbering())))
-                .toList();
-        List<Block> blocks = workspace.blocks(sources.size());
-        Allowance memory =
-                new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
-        return readEach(sources.size(), number -> {
-            Source source = sources.get(number);
-            ShardReader shard = range.isOnlyRange()
-                    ? ShardReader.openOnce(store, cache, limits, layout, source.address())
-                    : ShardReader.open(store, cache, limits, layout, source.address());
-            MergeCursor cursor =
-                    new MergeCursor(store, scheduler, shard, source.renumbering(), range, blocks.get(number));
-            if (layout == Layout.SORTED) {
-                memory.take(cursor.memoryForKeys());
-            }
-            return cursor;
-        });
-    }
+private List<MergeCursor> cursors(Layout layout, Cut from, @Nullable Cut to, List<Block> blocks, IntFunction<Input> open) {
+Allowance memory = new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
+return readEach(blocks.size(), number -> {
+Input input = open.apply(number);
+MergeCursor cursor = new MergeCursor(store, scheduler, input.shard(), input.renumbering(), from, to, blocks.get(number));
+if (layout == Layout.SORTED) {
+memory.take(cursor.memoryForKeys());
+}
+return cursor;
+});
+}
 
     /** The tasks of a merge start together, and would all ask the same few machines if they began with the same input. */
     private List<MergeCursor> readEach(int inputs, IntFunction<MergeCursor> read) {

@@ -14,54 +14,40 @@ public final class RunWriter {
     private final ExternalSort sort;
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
-    private final long keptPieceBytes;
+    private final PieceSpace space;
 
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
-        this(store, scheduler, parquet, 0);
+        this(store, scheduler, parquet, PieceSpace.inHeap(0));
     }
 
-    /** @param keptPieceBytes memory for the last pieces that it wrote, which merges then need not read from the store */
-    public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, long keptPieceBytes) {
-        this.store = new KeptPieces(store, keptPieceBytes);
+    /** @param space for the last pieces that it wrote, which merges then need not read from the store */
+    public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, PieceSpace space) {
+        this.store = new KeptPieces(store, space);
         this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT);
         this.scheduler = scheduler;
         this.parquet = parquet;
-        this.keptPieceBytes = keptPieceBytes;
+        this.space = space;
     }
 
     /** A writer like this one, for another store and scheduler. */
     public RunWriter on(ObjectStore other, Scheduler itsScheduler, ParquetFiles itsFiles) {
-        return new RunWriter(other, itsScheduler, itsFiles, keptPieceBytes);
+        return new RunWriter(other, itsScheduler, itsFiles, space);
     }
 
     /**
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
-     *
-     * @param piece the run is only to be merged, so it is not compressed and its shards may overlap
      */
-    public List<Shard> index(IndexSpec index, List<ParquetSource> files, boolean piece, Supplier<String> newLocation) {
+    public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
         ReadAhead scans = new ReadAhead(scheduler, parquet, index.columns(), files);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> scans.next().run(sink)))
                 .toList();
-        return sort.sort(index.layout(), keys, piece, newLocation);
+        return sort.sort(index.layout(), keys, use, newLocation);
     }
 
-    /** Reads this writer's last pieces from memory, and all else from its store. */
-    public ObjectStore storeWithKeptPieces() {
-        return store;
-    }
-
-    /** The bytes of a part of one of its last pieces, or none unless all of them are in memory. */
-    public byte[] kept(Slice slice) {
-        return store.kept(slice);
-    }
-
-    /** Lets its pieces go, unless one was written or read since the last call. */
-    public void forgetUnusedPieces() {
-        store.forgetIfUnused();
-    }
+/** Its store, with the last pieces that it wrote. */
+public KeptPieces keptPieces() { return store; }
 
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
     public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {

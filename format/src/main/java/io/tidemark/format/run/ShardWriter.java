@@ -19,7 +19,8 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private final Layout layout;
     private final RunLimits limits;
     private final List<Shard> shards = new ArrayList<>();
-    private final boolean piece;
+    private final RunUse use;
+private final boolean piece;
     private @Nullable Open open;
 
     ShardWriter(
@@ -27,14 +28,14 @@ final class ShardWriter implements BlockSink, AutoCloseable {
             Scheduler scheduler,
             Supplier<String> newLocation,
             Layout layout,
-            RunLimits limits,
-            boolean piece) {
+            RunLimits limits, RunUse use) {
         this.store = store;
         this.scheduler = scheduler;
         this.newLocation = newLocation;
         this.layout = layout;
-        this.limits = limits;
-        this.piece = piece;
+        this.limits = use == RunUse.PIECE_OF_MANY ? limits.forLargeBackfill() : limits;
+this.use = use;
+this.piece = use != RunUse.FINAL;
     }
 
     /** An encoder whose blocks come here. */
@@ -53,9 +54,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         scheduler.giveWay();
         if (open == null) {
             String location = newLocation.get();
-            WriteBehind.Sent sent = piece
-                    ? (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength)
-                    : WriteBehind.Sent.RECYCLE;
+            WriteBehind.Sent sent = switch (use) {
+case FINAL -> WriteBehind.Sent.RECYCLE;
+case PIECE -> (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength);
+case PIECE_OF_MANY -> (offset, buffer, sentLength) -> store.keepOnDisk(location, offset, buffer, sentLength);
+};
             open = new Open(
                     location,
                     new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Workspace implements BlockSink {
     private static final long LARGEST_KEPT_SORTER_BYTES = 8 << 20;
-    private static final int MOST_KEPT_BLOCKS = 512;
+    private static final int MOST_KEPT_BLOCKS = 4096;
     private static final Spares<Kind, Workspace> SPARES = new Spares<>();
 
     private record Kind(Layout layout, RunLimits limits) {}

@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+import java.io.IOException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,16 +32,32 @@ class KeptPiecesTest {
         kept.keep("piece", 0, new byte[] {1, 2, 3}, 3);
 
         kept.forgetIfUnused();
-        assertThat(kept.kept(slice)).containsExactly(1, 2, 3);
+        assertThat(kept(kept, slice)).containsExactly(1, 2, 3);
         kept.forgetIfUnused();
-        assertThat(kept.kept(slice)).containsExactly(1, 2, 3);
+        assertThat(kept(kept, slice)).containsExactly(1, 2, 3);
 
         kept.forgetIfUnused();
         kept.forgetIfUnused();
-        assertThat(kept.kept(slice)).isEmpty();
+        assertThat(kept(kept, slice)).isEmpty();
     }
 
-    private static long bytesReadByMerge(Layout layout, long keptBytes) {
+    @Test
+void aFullDiskLeavesThePieceToTheStore() {
+MemoryStore store = new MemoryStore();
+store.put("piece", new byte[] {1, 2, 3});
+KeptPieces kept = new KeptPieces(store, new PieceSpace(0, bytes -> { throw new IOException("No space left on device"); }, 100));
+kept.keepOnDisk("piece", 0, new byte[] {1, 2, 3}, 3);
+
+assertThat(kept.has(new Slice("piece", 0, 3))).isFalse();
+assertThat(kept.read(new Slice("piece", 1, 2))).containsExactly(2, 3);
+}
+
+private static byte[] kept(KeptPieces kept, Slice slice) {
+byte[] bytes = new byte[(int) slice.length()];
+return kept.copy(slice, bytes, 0) ? bytes : new byte[0];
+}
+
+private static long bytesReadByMerge(Layout layout, long keptBytes) {
         Random random = new Random(5);
         try (RunFixture fixture = new RunFixture(layout, LIMITS, keptBytes)) {
             List<Run> pieces = Stream.generate(

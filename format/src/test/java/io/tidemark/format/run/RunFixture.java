@@ -57,6 +57,10 @@ final class RunFixture implements AutoCloseable {
     }
 
     Run index(List<List<byte[]>> newFiles, boolean piece) {
+return index(newFiles, piece ? RunUse.PIECE : RunUse.FINAL);
+}
+
+Run index(List<List<byte[]>> newFiles, RunUse use) {
         long[] ids =
                 LongStream.range(files.size(), files.size() + newFiles.size()).toArray();
         files.addAll(newFiles);
@@ -67,7 +71,7 @@ final class RunFixture implements AutoCloseable {
                     }
                 }))
                 .toList();
-        List<Shard> shards = sort.sort(layout, sources, piece, this::newLocation);
+        List<Shard> shards = sort.sort(layout, sources, use, this::newLocation);
         return new Run(ids, newFiles.stream().mapToInt(List::size).toArray(), shards);
     }
 
@@ -103,7 +107,7 @@ final class RunFixture implements AutoCloseable {
     }
 
     List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
-        RunMerger merger = new RunMerger(kept, scheduler, new ReadCache(scheduler, 1 << 20), limits);
+        RunMerger merger = new RunMerger(kept, Prefetch.NONE, scheduler, new ReadCache(scheduler, 1 << 20), limits);
         return MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
                 .map(range -> merger.merge(layout, range, this::newLocation))
                 .toList();
@@ -114,7 +118,22 @@ final class RunFixture implements AutoCloseable {
                 runs, mergeRanges(runs, ranges).stream().flatMap(List::stream).toList());
     }
 
-    RunReader coldReader() {
+    /** As a large backfill does. */
+Run mergeClippings(List<Run> runs, int ranges) {
+ReadCache cache = new ReadCache(scheduler, 1 << 20);
+Clipper clipper = new Clipper(kept, scheduler, cache, layout, MergePlan.sources(runs));
+RunMerger merger = new RunMerger(kept, Prefetch.NONE, scheduler, cache, limits);
+List<Cut> cuts = MergePlan.cuts(layout, runs, ranges);
+List<Shard> shards = new ArrayList<>();
+for (int range = 0; range <= cuts.size(); range++) {
+Cut from = MergePlan.from(cuts, range);
+Cut to = MergePlan.to(cuts, range);
+shards.addAll(merger.merge(layout, from, to, clipper.clip(from, to), this::newLocation));
+}
+return Run.merged(runs, shards);
+}
+
+RunReader coldReader() {
         return new RunReader(store, scheduler, new ReadCache(scheduler, 1 << 20), limits);
     }
 

@@ -48,7 +48,21 @@ class RunPropertyTest {
         }
     }
 
-    /** Enough rows for the paths that only large sorts take. */
+    @ParameterizedTest
+@MethodSource("cases")
+void clippingsMergeAsWholeShardsDo(Layout layout, KeyShape shape, int seed) {
+Random random = new Random(new SplittableRandom(37L * seed + shape.name().hashCode()).nextLong());
+try (RunFixture fixture = new RunFixture(layout, tinyLimits(random), random.nextInt(2) * 20_000L)) {
+List<Run> pieces = new ArrayList<>();
+for (int i = random.nextInt(8); i >= 0; i--) {
+List<List<byte[]>> files = Stream.generate(() -> shape.keys(random, random.nextInt(400))).limit(random.nextInt(4)).toList();
+pieces.add(someDropped(random, fixture.index(files, RunUse.PIECE_OF_MANY)));
+}
+check(fixture, layout, shape, fixture.mergeClippings(pieces, 1 + random.nextInt(30)), random);
+}
+}
+
+/** Enough rows for the paths that only large sorts take. */
     @ParameterizedTest
     @MethodSource("largeCases")
     void largeSortsAgreeToo(Layout layout, KeyShape shape) {

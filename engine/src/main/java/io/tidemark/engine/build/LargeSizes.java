@@ -1,0 +1,60 @@
+package io.tidemark.engine.build;
+import java.util.stream.IntStream;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.MergePlan;
+import java.util.List;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Cut;
+
+/**
+ * How a backfill of billions of rows divides its work. Its merges read pieces times ranges slices, so both are as large as
+ * a slot's memory allows, but for the last ones, which everything waits for. See journal/one-run-by-key.md.
+ *
+ * @param taskRows as in the settings
+ * @param rowsPerSecond the build's limit, or 0
+ */
+record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes {
+    private static final int USUAL_PIECES = 2048;
+    private static final int MOST_PIECES = 8192;
+    
+    /** With two halves to a range, each slot gets two whole ranges and then a half. */
+    private static final int HALF_RANGES_PER_SLOT = 5;
+
+    LargeSizes {
+        slots = Math.max(1, slots);
+    }
+
+    @Override
+    public long pieceRows(long segmentRows, long rowsLeft) {
+        long largest = Math.clamp(segmentRows / USUAL_PIECES, taskRows + taskRows / 2, 3 * taskRows);
+        long wanted = Math.clamp(rowsLeft / slots, Math.ceilDiv(largest, 2), largest);
+        long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.max(Math.ceilDiv(rowsPerSecond, 2), segmentRows / USUAL_PIECES);
+        return Math.max(Math.min(wanted, allowed), segmentRows / MOST_PIECES);
+    }
+
+    @Override
+    public int mostFiles(int files) {
+        return Math.max(IndexTasks.FILES_PER_TASK, files / USUAL_PIECES);
+    }
+
+    @Override
+    public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
+        long halfRows = Math.clamp(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), taskRows, 4 * taskRows);
+        List<Cut> halves = MergePlan.cuts(layout, pieces, (int) Math.min(MOST_PIECES, Math.ceilDiv(segmentRows, halfRows)));
+        return IntStream.range(0, halves.size()).filter(cut -> cut % 2 == 1 || cut >= halves.size() - slots).mapToObj(halves::get).toList();
+    }
+
+    @Override
+    public IndexFiles.Purpose purpose(boolean wholeSegment, long rows) {
+        return IndexFiles.Purpose.PIECE_OF_MANY;
+    }
+
+    /**
+     * Two builds then sort by turns, so one that waits for the store overlaps one that waits for the cores. The last quarter
+     * is queued at once: one build ends its sorting first, and its merges fill the slots while the other waits for its last pieces.
+     */
+    @Override
+    public boolean mayQueue(int place, int pieces, int unfinished) {
+        return unfinished < 2 * slots || 4L * place >= 3L * pieces;
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.engine.build;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Layout;
+import java.util.List;
+import io.tidemark.format.run.Cut;
+import io.tidemark.engine.Settings;
+
+/** How a backfill divides the work of one segment. */
+sealed interface Sizes permits BackfillSizes, LargeSizes {
+    /** By default a large segment has over 2^31 rows. */
+    int SHARE_OF_A_FULL_SEGMENT_THAT_IS_LARGE = 32;
+
+    static Sizes of(long segmentRows, Settings settings, int slots, long rowsPerSecond) {
+        return isLarge(segmentRows, settings) ? new LargeSizes(settings.taskRows(), slots, rowsPerSecond) : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond);
+    }
+
+    static boolean isLarge(long segmentRows, Settings settings) {
+        return segmentRows > settings.segmentRows() / SHARE_OF_A_FULL_SEGMENT_THAT_IS_LARGE;
+    }
+
+    /** @param rowsLeft those of this piece and all after it, later segments included */
+    long pieceRows(long segmentRows, long rowsLeft);
+
+    /** For one piece, of this many that are to be sorted. */
+    int mostFiles(int files);
+
+    List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows);
+
+    IndexFiles.Purpose purpose(boolean wholeSegment, long rows);
+
+    /** Whether the sorting task at this place is queued while that many earlier ones are unfinished. */
+    boolean mayQueue(int place, int pieces, int unfinished);
+}
