@@ -1,4 +1,7 @@
 package io.tidemark.node;
+import io.tidemark.format.run.PieceSpace;
+import io.tidemark.format.run.RunUse;
+import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -38,7 +41,7 @@ final class WarmUp {
     private WarmUp(SystemScheduler scheduler) {
         this.scheduler = scheduler;
         this.cache = new ReadCache(scheduler, CACHE_BYTES);
-        this.writer = new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache), CACHE_BYTES);
+        this.writer = new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache), PieceSpace.inHeap(CACHE_BYTES));
     }
 
     /** Returns how many entries it merged. */
@@ -70,7 +73,7 @@ final class WarmUp {
 
     private long build(IndexSpec index, List<ParquetSource> files) {
         List<Run> pieces = List.of(piece(index, files), piece(index, files.subList(0, 1)));
-        RunMerger merger = new RunMerger(writer.storeWithKeptPieces(), scheduler, cache);
+        RunMerger merger = new RunMerger(writer.keptPieces(), Prefetch.NONE, scheduler, cache);
         long entries = MergePlan.ranges(pieces, MergePlan.cuts(index.layout(), pieces, RANGES)).stream()
                 .flatMap(range -> merger.merge(index.layout(), range, this::newLocation).stream())
                 .mapToLong(Shard::entries)
@@ -85,7 +88,7 @@ final class WarmUp {
         return new Run(
                 new long[files.size()],
                 files.stream().mapToInt(ParquetSource::rows).toArray(),
-                writer.index(index, files, true, this::newLocation));
+                writer.index(index, files, RunUse.PIECE, this::newLocation));
     }
 
     private String newLocation() {

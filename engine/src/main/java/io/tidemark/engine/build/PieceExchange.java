@@ -75,17 +75,14 @@ return PieceReply.answer(node.runWriter().keptPieces(), request);
  * @param keepers the URL of a worker for each piece, by its location, where one is known
  */
 public <R> R merge(NodeContext node, Map<String, String> keepers, BiFunction<ObjectStore, Prefetch, R> merge) {
-try {
 Copies copies = new Copies(node, keepers);
+try {
 return merge.apply(copies, copies);
 } catch (DamagedObjectException damage) {
 String keeper = keepers.get(damage.location());
-if (keeper == null) {
-throw damage;
-}
-shun(node, keeper);
+if (keeper != null) { shun(node, keeper); } else if (!copies.ownUsed.contains(damage.location())) { throw damage; }
 R merged = merge.apply(node.store(), Prefetch.NONE);
-LOG.warn("Worker {} gave other bytes than the store has. {}", keeper, damage.getMessage());
+LOG.warn("The copy on worker {} differs from the store's. {}", keeper == null ? url : keeper, damage.getMessage());
 return merged;
 }
 }
@@ -105,15 +102,20 @@ return !shunnedSinceNanos.containsKey(keeper) && shunnedSinceNanos.size() < Math
 private final class Copies extends ForwardingStore implements Prefetch {
 private final NodeContext node;
 private final Map<String, String> keepers;
+private final Set<String> ownUsed = ConcurrentHashMap.newKeySet();
 
 Copies(NodeContext node, Map<String, String> keepers) {
-super(node.runWriter().keptPieces());
+super(node.store());
 this.node = node;
 this.keepers = keepers;
 }
 
 @Override
 public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+if (node.runWriter().keptPieces().copy(slice, target, targetOffset)) {
+ownUsed.add(slice.location());
+return;
+}
 Read read = new Read(slice, target, targetOffset);
 if (keeperOf(slice) instanceof String keeper) {
 fetch(keeper, List.of(read));

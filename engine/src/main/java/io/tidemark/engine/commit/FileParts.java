@@ -1,4 +1,5 @@
 package io.tidemark.engine.commit;
+import java.util.function.Function;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -33,7 +34,10 @@ final class FileParts {
     /** These hardly wait, and hundreds of busy threads starve the pings until another server takes the table. */
     private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
 
-    private static final int PARALLEL_KEY_READS = 8;
+    /** The server also has the workers' results to take. */
+private static final int PARALLEL_FOOTERS_BESIDE_WORKERS = 32;
+
+private static final int PARALLEL_KEY_READS = 8;
     private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
@@ -51,7 +55,11 @@ final class FileParts {
 
     List<ParquetSource> inspect(List<String> files) {
         boolean inFolders = files.stream().allMatch(Locations::isFileUri);
-        return node.scheduler().map(files, inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : PARALLEL_FOOTERS, this::inspect);
+        SharedInspection shared = new SharedInspection(leader.term(), table.schema());
+boolean sharing = shared.isWorthwhile(files);
+int parallelism = inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : sharing ? PARALLEL_FOOTERS_BESIDE_WORKERS : PARALLEL_FOOTERS;
+Function<List<String>, List<ParquetSource>> here = some -> node.scheduler().map(some, parallelism, this::inspect);
+return sharing ? shared.inspect(files, here) : here.apply(files);
     }
 
     List<Part> withoutKeys(List<ParquetSource> sources) {

@@ -1,4 +1,6 @@
 package io.tidemark.engine.lookup;
+import io.tidemark.format.run.RunUse;
+import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -269,7 +271,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
             List<Run> runs = index.coverage().runs().values().stream()
                     .map(stored -> stored.run().retaining(state::retains))
                     .toList();
-            List<Shard> shards = new RunMerger(store, scheduler, context.cache())
+            List<Shard> shards = new RunMerger(store, Prefetch.NONE, scheduler, context.cache())
                     .merge(
                             index.spec().layout(),
                             MergePlan.ranges(runs, List.of()).getFirst(),
@@ -361,6 +363,6 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         RunWriter writer = new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, context.cache()));
         return state.spec().indexes().stream()
                 .collect(Collectors.toMap(
-                        IndexSpec::id, index -> writer.index(index, List.of(data), false, this::newLocation)));
+                        IndexSpec::id, index -> writer.index(index, List.of(data), RunUse.FINAL, this::newLocation)));
     }
 }

@@ -33,7 +33,7 @@ class RunWriterTest {
             List<ParquetSource> files =
                     IntStream.range(0, count).mapToObj(this::ascendingFile).toList();
             List<Shard> shards = new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache))
-                    .index(new IndexSpec(1, Layout.SORTED, COLUMNS), files, false, () -> "run");
+                    .index(new IndexSpec(1, Layout.SORTED, COLUMNS), files, RunUse.FINAL, () -> "run");
             Run run = new Run(
                     LongStream.range(0, count).toArray(),
                     files.stream().mapToInt(ParquetSource::rows).toArray(),

@@ -49,7 +49,7 @@ public final class Worker implements AutoCloseable {
         lifetime.repeat(
                 "Forgetting pieces",
                 PIECE_IDLE_TIME,
-                lanes.contextOf(Lane.BUILD).runWriter()::forgetUnusedPieces);
+                lanes.contextOf(Lane.BUILD).runWriter().keptPieces()::forgetIfUnused);
     }
 
     /** Answers another worker. */

@@ -1,0 +1,31 @@
+package io.tidemark.engine.commit;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.engine.task.Task;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.ParquetFiles;
+import java.util.List;
+import io.tidemark.core.TidemarkException;
+
+/** Inspects some files of a large commit. */
+public record ReadFooters(Schema schema, List<String> files) implements Task<ReadFooters.Found> {
+    private static final int PARALLEL_FILES = 8;
+
+    /** @param sources none if any file failed. The server then reads them itself, and so the caller hears its own verdict. */
+    record Found(List<ParquetSource> sources) {}
+
+    @Override
+    public Found run(NodeContext node) {
+        ParquetFiles parquet = node.parquet();
+        try {
+            return new Found(node.scheduler().map(files, PARALLEL_FILES, file -> parquet.inspect(file, schema)));
+        } catch (TidemarkException unusable) {
+            return new Found(List.of());
+        }
+    }
+
+    @Override
+    public Class<Found> resultType() {
+        return Found.class;
+    }
+}
