@@ -1,4 +1,5 @@
 package io.tidemark.engine;
+import io.tidemark.format.run.PieceSpace;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
@@ -44,7 +45,7 @@ public record NodeContext(
                         store,
                         scheduler,
                         new ParquetFiles(store, scheduler, cache),
-                        Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes())),
+                        PieceSpace.inHeap(Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes()))),
                 new PieceExchange(null),
                 Sources.NONE,
                 new IndexCopies(Scratch.IN_HEAP, cache.budgetBytes(), scheduler));
@@ -91,7 +92,12 @@ public record NodeContext(
                 scheduler, store, cache, transport, metrics, settings, runWriter, pieces, sources, copies);
     }
 
-    public ParquetFiles parquet() {
+    /** For a worker that has a disk for the pieces of large backfills. */
+public NodeContext keepingPiecesOn(Scratch disk, long bytes) {
+return new NodeContext(scheduler, store, cache, transport, metrics, settings, runWriter.keepingOn(disk, bytes), pieces, sources, indexCopies);
+}
+
+public ParquetFiles parquet() {
         return new ParquetFiles(store, scheduler, cache);
     }
 }

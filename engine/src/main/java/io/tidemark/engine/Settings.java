@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.run.Run;
+
 import java.util.Map;
 
 /**
@@ -14,7 +14,7 @@ import java.util.Map;
  * @param cleanMillis between rounds of cleanup; a short retention shortens it
  * @param checkpointSlots the log slots between checkpoints; it grows in step with a checkpoint of over 4 MiB
  * @param taskRows the measure of a task: one sorts or settles up to twice as many rows, and merges up to three times
- * @param segmentRows the most rows that a backfill puts into one run
+ * @param segmentRows the most rows that a backfill puts into one run. From a 32nd of this on it shuffles in larger units.
  * @param smallRunRows runs below this size form the lowest merge tier
  * @param packParts the most parts whose keys one task of settling reads
  * @param settleMillis between rounds of settling through a record-key index
@@ -49,7 +49,7 @@ public record Settings(
             120_000,
             500,
             4 << 20,
-            Run.MAX_ROWS,
+            1L << 36,
             1 << 18,
             256,
             2000,

@@ -1,4 +1,7 @@
 package io.tidemark.engine.task;
+import io.tidemark.engine.build.MergeClippings;
+import io.tidemark.engine.commit.ReadFooters;
+import io.tidemark.engine.build.ClipPieces;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -25,6 +28,9 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(MergeRange.class),
+@JsonSubTypes.Type(ClipPieces.class),
+@JsonSubTypes.Type(MergeClippings.class),
+@JsonSubTypes.Type(ReadFooters.class),
     @JsonSubTypes.Type(DealKeys.class),
     @JsonSubTypes.Type(SiftFiles.class),
     @JsonSubTypes.Type(SettleRange.class),

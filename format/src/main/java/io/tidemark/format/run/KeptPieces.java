@@ -6,7 +6,6 @@ import io.tidemark.store.ObjectStore;
 import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
-import io.tidemark.format.tail.Scratch;
 import java.util.List;
 import org.slf4j.Logger;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -58,7 +57,9 @@ public final class KeptPieces extends ForwardingStore {
         this.disk = new PieceShelf(space.diskBytes());
     }
 
-    /** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
+    ObjectStore inner() { return inner; }
+
+/** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
     void keep(String location, long offset, byte[] buffer, int length) {
         memory.add(new PieceShelf.Part(location, offset, length, buffer.length, new InMemory(buffer)));
     }

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import io.tidemark.format.tail.Scratch;
 
 /** Parts of pieces within a budget. The oldest go first. Safe to share. */
 final class PieceShelf {

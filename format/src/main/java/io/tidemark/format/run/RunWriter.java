@@ -29,7 +29,12 @@ public final class RunWriter {
         this.space = space;
     }
 
-    /** A writer like this one, for another store and scheduler. */
+    /** A writer like this one, that keeps the pieces of large backfills on a disk. */
+public RunWriter keepingOn(Scratch disk, long diskBytes) {
+return new RunWriter(store.inner(), scheduler, parquet, new PieceSpace(space.memoryBytes(), disk, diskBytes));
+}
+
+/** A writer like this one, for another store and scheduler. */
     public RunWriter on(ObjectStore other, Scheduler itsScheduler, ParquetFiles itsFiles) {
         return new RunWriter(other, itsScheduler, itsFiles, space);
     }

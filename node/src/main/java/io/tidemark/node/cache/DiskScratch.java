@@ -1,4 +1,5 @@
 package io.tidemark.node.cache;
+import java.io.OutputStream;
 
 import io.tidemark.format.run.Scratch;
 import java.io.EOFException;
@@ -11,11 +12,13 @@ import java.nio.file.Path;
 
 /** Keeps bytes in files that lose their names at once, so a crash leaves nothing behind. */
 public record DiskScratch(Path folder) implements Scratch {
+private static final int WRITE_BYTES = 128 << 10;
+
     private record OpenFile(FileChannel channel) implements Kept {
         @Override
-        public void read(int offset, byte[] target, int length) throws IOException {
-            for (ByteBuffer rest = ByteBuffer.wrap(target, 0, length); rest.hasRemaining(); ) {
-                if (channel.read(rest, (long) offset + rest.position()) < 0) {
+        public void read(int offset, byte[] target, int targetOffset, int length) throws IOException {
+            for (ByteBuffer rest = ByteBuffer.wrap(target, targetOffset, length); rest.hasRemaining(); ) {
+                if (channel.read(rest, (long) offset + rest.position() - targetOffset) < 0) {
                     throw new EOFException("A copy is too short");
                 }
             }
@@ -40,12 +43,17 @@ public record DiskScratch(Path folder) implements Scratch {
         }
     }
 
-    @Override
-    public Kept keep(byte[] bytes) throws IOException {
+@Override public Kept keep(byte[] bytes) throws IOException {
+return keepCopy(bytes, bytes.length);
+}
+
+@Override
+public Kept keepCopy(byte[] bytes, int length) throws IOException {
         // Anyone may empty the node's folder at any time.
         Path file = Files.createTempFile(Files.createDirectories(folder), "tidemark-copy-", "");
-        try {
-            Files.write(file, bytes);
+        try (OutputStream out = Files.newOutputStream(file)) {
+// Each thread keeps a native buffer as large as its largest write.
+for (int at = 0; at < length; at += WRITE_BYTES) { out.write(bytes, at, Math.min(WRITE_BYTES, length - at)); }
             return new OpenFile(FileChannel.open(file));
         } finally {
             Files.deleteIfExists(file);

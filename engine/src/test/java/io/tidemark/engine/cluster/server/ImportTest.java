@@ -1,4 +1,12 @@
 package io.tidemark.engine.cluster.server;
+import io.tidemark.store.wrapper.CountingStore;
+import java.util.function.Consumer;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.store.ObjectInfo;
+import java.util.Optional;
+import java.util.stream.Stream;
+import io.tidemark.engine.cluster.worker.Worker;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +62,50 @@ class ImportTest {
         }
     }
 
-    private String writeFile(int number) {
+    @Test
+void workersReadMostFootersOfALargeImportAndTheFilesKeepTheirOrder() {
+List<String> files = IntStream.range(0, 2000).mapToObj(this::writeFile).toList();
+CountingStore ofWorker = new CountingStore(store);
+
+withWorker(ofWorker, server -> {
+server.execute("t", new Commit("import", List.of(), files, false));
+
+assertThat(server.table("t").retainedFiles().map(file -> file.source().location())).isEqualTo(files);
+assertThat(ofWorker.count(RequestKind.READ).requests()).isGreaterThan(files.size() / 4);
+});
+}
+
+@Test
+void theServerReadsTheFilesThatAWorkerCannotSeeAndNamesABadOne() {
+List<String> files = IntStream.range(0, 1100).mapToObj(this::writeFile).toList();
+store.put(FOLDER + "bad.parquet", new byte[100]);
+ObjectStore blind = new ForwardingStore(store) {
+@Override
+public Optional<ObjectInfo> stat(String location) { return Optional.empty(); }
+};
+
+withWorker(blind, server -> {
+List<String> withBad = Stream.concat(Stream.of(FOLDER + "bad.parquet"), files.stream()).toList();
+assertThatThrownBy(() -> server.execute("t", new Commit("first", List.of(), withBad, false))).hasMessageContaining("bad.parquet").hasMessageContaining("PAR1");
+server.execute("t", new Commit("second", List.of(), files, false));
+
+assertThat(server.table("t").files().live().rows()).isEqualTo(files.size());
+});
+}
+
+private void withWorker(ObjectStore itsStore, Consumer<Server> test) {
+try (SystemScheduler scheduler = new SystemScheduler();
+Server server = new Server(context(scheduler), "http://only", new ImportPolicy(List.of(URI.create(FOLDER)), List.of()));
+Worker worker = new Worker(new NodeContext(scheduler, itsStore, new ReadCache(scheduler, 1 << 24), (_, message, _) -> server.handle(message), new SimpleMeterRegistry(), Settings.DEFAULT), "worker", 4)) {
+server.start();
+server.createTable(new TableDefinition("t", SCHEMA, Retention.DEFAULT));
+worker.start();
+while (server.board().slots() == 0) { scheduler.sleep(Duration.ofMillis(10)); }
+test.accept(server);
+}
+}
+
+private String writeFile(int number) {
         String location = FOLDER + number + ".parquet";
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
