@@ -14,35 +14,11 @@ import picocli.CommandLine.Option;
         description = "Measures what each written key costs the store and the nodes, and then lookups and counts.",
         footer = "%nExample: tidemark bench upkeep --rows 300000000 --postcodes-per-second 0")
 final class UpkeepCommand extends ScenarioCommand {
-    @Mixin
-    LookupOptions lookups;
-
-    @Option(names = "--warm-seconds", description = "Ingest that is reported apart. Default: ${DEFAULT-VALUE}.")
-    int warmSeconds = 60;
-
-    @Option(names = "--seconds", description = "How long upkeep is measured. Default: ${DEFAULT-VALUE}.")
-    int seconds = 180;
-
-    @Option(names = "--counts", description = "How many postcodes are counted. Default: ${DEFAULT-VALUE}.")
-    int counts = 20;
-
-    @Option(
-            names = "--counted-rank",
-            description = "Of the first. Default: ${DEFAULT-VALUE}, which has 7,000 rows of 30 billion.")
-    int countedRank = 730_000;
-
-    @Option(names = "--verify", description = "Also verify both indexes in full.")
-    boolean verify;
+@Mixin
+UpkeepOptions upkeep;
 
     @Override
     Function<Trial, Report> scenario() {
-        return new UpkeepScenario(
-                Duration.ofSeconds(warmSeconds),
-                Duration.ofSeconds(seconds),
-                lookups.load(),
-                Duration.ofSeconds(lookups.seconds),
-                counts,
-                countedRank,
-                verify)::run;
+        return upkeep.scenario()::run;
     }
 }

@@ -1,4 +1,5 @@
 package io.tidemark.bench.rig;
+import java.util.Optional;
 
 import io.tidemark.bench.measure.UsageMeter;
 import io.tidemark.client.TidemarkClient;
@@ -118,7 +119,11 @@ public final class Rig implements AutoCloseable {
         return new UsageMeter(scheduler, servers, workers, stats::of);
     }
 
-    public Faults faults() {
+    public long answeringWorkers() {
+return scheduler.map(workers, workers.size() + 1, stats::of).stream().filter(Optional::isPresent).count();
+}
+
+public Faults faults() {
         if (faults == null) {
             throw ErrorCode.INVALID.error("Cannot kill or restart the nodes of a cluster that was given by --url");
         }

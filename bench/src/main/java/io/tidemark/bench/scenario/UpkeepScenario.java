@@ -27,14 +27,9 @@ import java.util.LongSummaryStatistics;
  * @param verify also compares both indexes with the table in full
  */
 public record UpkeepScenario(
-        Duration warmUp,
-        Duration window,
-        LookupLoad load,
-        Duration lookupTime,
-        int counts,
-        int countedRank,
-        boolean verify) {
-    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+        Duration warmUp, Duration window, LookupLoad load, Duration lookupTime, int counts, int countedRank, boolean verify) {
+    private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** Of servers and workers together: commits, settling, merging, compaction and cleanup. Writers' uploads are extra. */
     record PerKey(double bytes, double requestsPerThousand, double coreMicros) {}
@@ -56,32 +51,42 @@ public record UpkeepScenario(
             Upkeep upkeep,
             List<LookupLoad.Result> lookups,
             Counts counts,
-            List<Verification> verified) {}
+            List<Verification> verified) {
+List<Long> rowCounts() { return verified.stream().map(Verification::rows).toList(); }
+}
 
     public Report run(Trial trial) {
-        if (!trial.ingesting()) {
+requireWriters(trial);
+IndexBuild.Result built = new IndexBuild(trial, INDEXES, 0).awaitReady();
+trial.startTraffic();
+Figures figures = keepUp(trial, built);
+return new Report(trial.summary(trial.verdict(figures.rowCounts())), figures);
+}
+
+static void requireWriters(Trial trial) {
+if (!trial.ingesting()) {
             throw ErrorCode.INVALID.error("Cannot measure upkeep with no writers. Leave out --quiet.");
         }
-        List<IndexKind> indexes = List.of(IndexKind.KEY, IndexKind.POSTCODE);
-        IndexBuild.Result build = new IndexBuild(trial, indexes, 0).awaitReady();
-        trial.startTraffic();
+        }
+
+/** Begins with both indexes ready and the writers running, and stops those. */
+Figures keepUp(Trial trial, IndexBuild.Result build) {
         Upkeep warming = measure(trial, warmUp);
         Upkeep upkeep = measure(trial, window);
         List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
         Counts counted = count(trial);
-        trial.drain(indexes);
-        List<Verification> verified = new ArrayList<>();
-        for (IndexKind kind : verify ? indexes : List.<IndexKind>of()) {
-            verified.add(trial.table().index(kind.indexName()).verify());
-            if (!verified.getLast().exact()) {
-                trial.judge().fault("The " + kind.indexName() + " index is not exact: " + verified.getLast());
-            }
-        }
-        return new Report(
-                trial.summary(
-                        trial.verdict(verified.stream().map(Verification::rows).toList())),
-                new Figures(build, warming, upkeep, lookups, counted, verified));
-    }
+        trial.drain(INDEXES);
+List<Verification> verified = verify ? INDEXES.stream().map(kind -> verify(trial, kind)).toList() : List.of();
+return new Figures(build, warming, upkeep, lookups, counted, verified);
+}
+
+static Verification verify(Trial trial, IndexKind kind) {
+Verification result = trial.table().index(kind.indexName()).verify();
+if (!result.exact()) {
+trial.judge().fault("The " + kind.indexName() + " index is not exact: " + result);
+}
+return result;
+}
 
     private static Upkeep measure(Trial trial, Duration length) {
         UsageMeter meter = trial.rig().meter();
