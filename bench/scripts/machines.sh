@@ -5,7 +5,7 @@
 #   touch                          fills the free memory once, which a fresh virtual machine does seven times slower
 #   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
 #   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
-#   generate|build|job|rise|analyst|upkeep|full-size [FLAG]  that benchmark
+#   generate|stores|build|job|rise|analyst|upkeep|full-size [FLAG]  that benchmark
 # Every machine needs the same AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and TIDEMARK_TOKEN.
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -69,8 +69,8 @@ case $part in
   worker)
     run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -Xmn$((64 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
     ;;
-  generate)
-    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench generate "${bench[@]}" "$@"
+  generate | stores)
+    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" "$@"
     ;;
   build | job | rise | analyst | upkeep | full-size)
     TIDEMARK_JAVA_OPTS="$steady ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" \

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
                 + " and prints one JSON line last.",
         subcommands = {
             GenerateCommand.class,
+StoresCommand.class,
             BuildCommand.class,
             RiseCommand.class,
             AnalystCommand.class,

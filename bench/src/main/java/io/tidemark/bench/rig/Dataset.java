@@ -59,9 +59,7 @@ public final class Dataset {
     }
 
     public List<ObjectInfo> list() {
-        return places.stream()
-                .flatMap(place -> place.list(folder, Integer.MAX_VALUE).stream())
-                .toList();
+        return scheduler.map(places, places.size(), place -> place.list(folder, Integer.MAX_VALUE)).stream().flatMap(List::stream).toList();
     }
 
     public List<String> folderUris() {
@@ -88,11 +86,11 @@ public final class Dataset {
                 .toList()));
     }
 
-    private ObjectStore place(int number) {
+    ObjectStore place(int number) {
         return places.get(number % places.size());
     }
 
-    private String key(int file) {
+    String key(int file) {
         return folder + String.format(Locale.ROOT, "part-%07d.parquet", file);
     }
 
