@@ -1,4 +1,5 @@
 package io.tidemark.bench;
+
 import io.tidemark.bench.scenario.UpkeepScenario;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
@@ -18,14 +19,22 @@ final class UpkeepOptions {
     @Option(names = "--counts", description = "How many postcodes are counted. Default: ${DEFAULT-VALUE}.")
     int counts = 20;
 
-    @Option(names = "--counted-rank", description = "Of the first. Default: ${DEFAULT-VALUE}, which has 7,000 rows of 30 billion.")
+    @Option(
+            names = "--counted-rank",
+            description = "Of the first. Default: ${DEFAULT-VALUE}, which has 7,000 rows of 30 billion.")
     int countedRank = 730_000;
 
     @Option(names = "--verify", description = "Also verify both indexes in full.")
     boolean verify;
 
-UpkeepScenario scenario() {
-return new UpkeepScenario(
-                Duration.ofSeconds(warmSeconds), Duration.ofSeconds(seconds), lookups.load(), Duration.ofSeconds(lookups.seconds), counts, countedRank, verify);
-}
+    UpkeepScenario scenario() {
+        return new UpkeepScenario(
+                Duration.ofSeconds(warmSeconds),
+                Duration.ofSeconds(seconds),
+                lookups.load(),
+                Duration.ofSeconds(lookups.seconds),
+                counts,
+                countedRank,
+                verify);
+    }
 }

@@ -1,5 +1,4 @@
 package io.tidemark.engine;
-import io.tidemark.format.run.PieceSpace;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
@@ -8,6 +7,7 @@ import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.IndexCopies;
+import io.tidemark.format.run.PieceSpace;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Scratch;
 import io.tidemark.store.ObjectStore;
@@ -93,11 +93,21 @@ public record NodeContext(
     }
 
     /** For a worker that has a disk for the pieces of large backfills. */
-public NodeContext keepingPiecesOn(Scratch disk, long bytes) {
-return new NodeContext(scheduler, store, cache, transport, metrics, settings, runWriter.keepingOn(disk, bytes), pieces, sources, indexCopies);
-}
+    public NodeContext keepingPiecesOn(Scratch disk, long bytes) {
+        return new NodeContext(
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter.keepingOn(disk, bytes),
+                pieces,
+                sources,
+                indexCopies);
+    }
 
-public ParquetFiles parquet() {
+    public ParquetFiles parquet() {
         return new ParquetFiles(store, scheduler, cache);
     }
 }

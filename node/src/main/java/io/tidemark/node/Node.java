@@ -180,7 +180,12 @@ public final class Node implements AutoCloseable {
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
-            Worker worker = new Worker(context.reachableAt(url).copyingTo(options.indexCopies(scheduler)).keepingPiecesOn(options.scratch(), options.keptPieceBytes()), name, options.slots(remote));
+            Worker worker = new Worker(
+                    context.reachableAt(url)
+                            .copyingTo(options.indexCopies(scheduler))
+                            .keepingPiecesOn(options.scratch(), options.keptPieceBytes()),
+                    name,
+                    options.slots(remote));
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();

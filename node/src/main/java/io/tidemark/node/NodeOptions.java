@@ -169,23 +169,23 @@ public final class NodeOptions {
     }
 
     IndexCopies indexCopies(Scheduler scheduler) {
-if (indexCopyMib != null && indexCopyMib < 0) {
-throw ErrorCode.INVALID.error("Invalid --index-copy-mib " + indexCopyMib + ": it cannot be negative");
-}
-DiskScratch disk = scratch();
-return new IndexCopies(disk, indexCopyMib != null ? indexCopyMib << 20 : disk.freeBytes() / 2, scheduler);
-}
+        if (indexCopyMib != null && indexCopyMib < 0) {
+            throw ErrorCode.INVALID.error("Invalid --index-copy-mib " + indexCopyMib + ": it cannot be negative");
+        }
+        DiskScratch disk = scratch();
+        return new IndexCopies(disk, indexCopyMib != null ? indexCopyMib << 20 : disk.freeBytes() / 2, scheduler);
+    }
 
-DiskScratch scratch() {
-return new DiskScratch(dir != null ? dir : Path.of(System.getProperty("java.io.tmpdir")));
-}
+    DiskScratch scratch() {
+        return new DiskScratch(dir != null ? dir : Path.of(System.getProperty("java.io.tmpdir")));
+    }
 
-/** Every 8 MiB of them is an open file. */
-long keptPieceBytes() {
-return Math.min(16L << 30, scratch().freeBytes() / 4);
-}
+    /** Every 8 MiB of them is an open file. */
+    long keptPieceBytes() {
+        return Math.min(16L << 30, scratch().freeBytes() / 4);
+    }
 
-long diskCacheBytes() {
+    long diskCacheBytes() {
         if (diskCacheMib < 0) {
             throw ErrorCode.INVALID.error("Invalid disk cache size " + diskCacheMib + ": it cannot be negative");
         }

@@ -1,7 +1,4 @@
 package io.tidemark.node;
-import io.tidemark.format.run.PieceSpace;
-import io.tidemark.format.run.RunUse;
-import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -11,8 +8,11 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.MadeUpRows;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.PieceSpace;
+import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.RunMerger;
+import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
 import io.tidemark.store.MemoryStore;
@@ -41,7 +41,8 @@ final class WarmUp {
     private WarmUp(SystemScheduler scheduler) {
         this.scheduler = scheduler;
         this.cache = new ReadCache(scheduler, CACHE_BYTES);
-        this.writer = new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, cache), PieceSpace.inHeap(CACHE_BYTES));
+        this.writer = new RunWriter(
+                store, scheduler, new ParquetFiles(store, scheduler, cache), PieceSpace.inHeap(CACHE_BYTES));
     }
 
     /** Returns how many entries it merged. */

@@ -59,7 +59,9 @@ public final class Dataset {
     }
 
     public List<ObjectInfo> list() {
-        return scheduler.map(places, places.size(), place -> place.list(folder, Integer.MAX_VALUE)).stream().flatMap(List::stream).toList();
+        return scheduler.map(places, places.size(), place -> place.list(folder, Integer.MAX_VALUE)).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     public List<String> folderUris() {

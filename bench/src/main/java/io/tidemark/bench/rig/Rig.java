@@ -1,5 +1,4 @@
 package io.tidemark.bench.rig;
-import java.util.Optional;
 
 import io.tidemark.bench.measure.UsageMeter;
 import io.tidemark.client.TidemarkClient;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,10 +120,12 @@ public final class Rig implements AutoCloseable {
     }
 
     public long answeringWorkers() {
-return scheduler.map(workers, workers.size() + 1, stats::of).stream().filter(Optional::isPresent).count();
-}
+        return scheduler.map(workers, workers.size() + 1, stats::of).stream()
+                .filter(Optional::isPresent)
+                .count();
+    }
 
-public Faults faults() {
+    public Faults faults() {
         if (faults == null) {
             throw ErrorCode.INVALID.error("Cannot kill or restart the nodes of a cluster that was given by --url");
         }

@@ -1,12 +1,13 @@
 package io.tidemark.bench.rig;
-import java.util.List;
-import io.tidemark.store.Upload;
-import io.tidemark.core.Scheduler;
+
 import io.tidemark.core.MissingObjectException;
-import java.util.Collections;
-import java.time.Duration;
-import io.tidemark.store.Slice;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -40,14 +41,18 @@ public record StoreLoad(Dataset dataset, int files, Scheduler scheduler) {
             case LARGE_READ -> COLUMN_BYTES;
             case WRITE -> PIECE_BYTES;
         };
-        long requests = scheduler.map(Collections.nCopies(kind.threads, bytes), kind.threads, size -> {
-            byte[] buffer = new byte[size];
-            long done = 0;
-            for (; scheduler.since(start).compareTo(length) < 0; done++) {
-                request(kind, buffer, tidying);
-            }
-            return done;
-        }).stream().mapToLong(done -> done).sum();
+        long requests = scheduler
+                .map(Collections.nCopies(kind.threads, bytes), kind.threads, size -> {
+                    byte[] buffer = new byte[size];
+                    long done = 0;
+                    for (; scheduler.since(start).compareTo(length) < 0; done++) {
+                        request(kind, buffer, tidying);
+                    }
+                    return done;
+                })
+                .stream()
+                .mapToLong(done -> done)
+                .sum();
         double perSecond = requests / (scheduler.since(start).toNanos() / 1e9);
         tidying.forEach(Runnable::run);
         return new Rate(kind, perSecond, perSecond * bytes / 1e6);

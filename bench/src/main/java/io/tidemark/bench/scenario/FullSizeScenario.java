@@ -1,11 +1,12 @@
 package io.tidemark.bench.scenario;
+
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.client.Verification;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.List;
-import io.tidemark.client.Verification;
+import java.util.function.Consumer;
 
 /**
  * Gets every figure from one table, for a size at which making it takes minutes: both indexes are built under ingest, verified
@@ -16,7 +17,14 @@ import io.tidemark.client.Verification;
  * @param upkeepWorkers upkeep is measured once no more workers than this answer
  * @param stages takes the figures of each stage
  */
-public record FullSizeScenario(Duration warmUp, Duration idle, int builds, int checks, int upkeepWorkers, UpkeepScenario upkeep, Consumer<Object> stages) {
+public record FullSizeScenario(
+        Duration warmUp,
+        Duration idle,
+        int builds,
+        int checks,
+        int upkeepWorkers,
+        UpkeepScenario upkeep,
+        Consumer<Object> stages) {
     private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
     private static final Duration LOOK_AT_WORKERS = Duration.ofSeconds(2);
 

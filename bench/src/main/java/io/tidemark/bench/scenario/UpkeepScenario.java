@@ -27,9 +27,15 @@ import java.util.LongSummaryStatistics;
  * @param verify also compares both indexes with the table in full
  */
 public record UpkeepScenario(
-        Duration warmUp, Duration window, LookupLoad load, Duration lookupTime, int counts, int countedRank, boolean verify) {
+        Duration warmUp,
+        Duration window,
+        LookupLoad load,
+        Duration lookupTime,
+        int counts,
+        int countedRank,
+        boolean verify) {
     private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
-private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** Of servers and workers together: commits, settling, merging, compaction and cleanup. Writers' uploads are extra. */
     record PerKey(double bytes, double requestsPerThousand, double coreMicros) {}
@@ -52,41 +58,44 @@ private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
             List<LookupLoad.Result> lookups,
             Counts counts,
             List<Verification> verified) {
-List<Long> rowCounts() { return verified.stream().map(Verification::rows).toList(); }
-}
+        List<Long> rowCounts() {
+            return verified.stream().map(Verification::rows).toList();
+        }
+    }
 
     public Report run(Trial trial) {
-requireWriters(trial);
-IndexBuild.Result built = new IndexBuild(trial, INDEXES, 0).awaitReady();
-trial.startTraffic();
-Figures figures = keepUp(trial, built);
-return new Report(trial.summary(trial.verdict(figures.rowCounts())), figures);
-}
+        requireWriters(trial);
+        IndexBuild.Result built = new IndexBuild(trial, INDEXES, 0).awaitReady();
+        trial.startTraffic();
+        Figures figures = keepUp(trial, built);
+        return new Report(trial.summary(trial.verdict(figures.rowCounts())), figures);
+    }
 
-static void requireWriters(Trial trial) {
-if (!trial.ingesting()) {
+    static void requireWriters(Trial trial) {
+        if (!trial.ingesting()) {
             throw ErrorCode.INVALID.error("Cannot measure upkeep with no writers. Leave out --quiet.");
         }
-        }
+    }
 
-/** Begins with both indexes ready and the writers running, and stops those. */
-Figures keepUp(Trial trial, IndexBuild.Result build) {
+    /** Begins with both indexes ready and the writers running, and stops those. */
+    Figures keepUp(Trial trial, IndexBuild.Result build) {
         Upkeep warming = measure(trial, warmUp);
         Upkeep upkeep = measure(trial, window);
         List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
         Counts counted = count(trial);
         trial.drain(INDEXES);
-List<Verification> verified = verify ? INDEXES.stream().map(kind -> verify(trial, kind)).toList() : List.of();
-return new Figures(build, warming, upkeep, lookups, counted, verified);
-}
+        List<Verification> verified =
+                verify ? INDEXES.stream().map(kind -> verify(trial, kind)).toList() : List.of();
+        return new Figures(build, warming, upkeep, lookups, counted, verified);
+    }
 
-static Verification verify(Trial trial, IndexKind kind) {
-Verification result = trial.table().index(kind.indexName()).verify();
-if (!result.exact()) {
-trial.judge().fault("The " + kind.indexName() + " index is not exact: " + result);
-}
-return result;
-}
+    static Verification verify(Trial trial, IndexKind kind) {
+        Verification result = trial.table().index(kind.indexName()).verify();
+        if (!result.exact()) {
+            trial.judge().fault("The " + kind.indexName() + " index is not exact: " + result);
+        }
+        return result;
+    }
 
     private static Upkeep measure(Trial trial, Duration length) {
         UsageMeter meter = trial.rig().meter();

@@ -91,11 +91,12 @@ final class RecordSchema {
     }
 
     /** Smile encodes a number by its value, so a wider field reads the narrower one's. */
-private static boolean readsTheSame(Member old, Member now) {
-return now.type().equals(RETIRED) || (old.type().equals("int") && now.type().equals("long"));
-}
+    private static boolean readsTheSame(Member old, Member now) {
+        return now.type().equals(RETIRED)
+                || (old.type().equals("int") && now.type().equals("long"));
+    }
 
-private static String shapeOf(Member member) {
+    private static String shapeOf(Member member) {
         return REFERENCE.matcher(member.type()).replaceAll("<>");
     }
 

@@ -1,9 +1,10 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.Run;
-import io.tidemark.format.run.MergePlan;
-import io.tidemark.format.run.Layout;
-import java.util.List;
+
 import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Run;
+import java.util.List;
 
 /**
  * How a backfill of up to two billion rows divides its work. Large pieces are cheaper, since each stores a repeated key once and every range reads
@@ -31,7 +32,7 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     }
 
     @Override
-public long pieceRows(long segmentRows, long rowsLeft) {
+    public long pieceRows(long segmentRows, long rowsLeft) {
         long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
         long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
@@ -41,18 +42,26 @@ public long pieceRows(long segmentRows, long rowsLeft) {
     }
 
     @Override
-public int mostFiles(int files) { return Math.max(IndexTasks.FILES_PER_TASK, files / MAX_FAN); }
+    public int mostFiles(int files) {
+        return Math.max(IndexTasks.FILES_PER_TASK, files / MAX_FAN);
+    }
 
-@Override
-public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) { return MergePlan.cuts(layout, pieces, ranges(segmentRows, pieces.size())); }
+    @Override
+    public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
+        return MergePlan.cuts(layout, pieces, ranges(segmentRows, pieces.size()));
+    }
 
-@Override
-public IndexFiles.Purpose purpose(boolean wholeSegment, long rows) { return wholeSegment && isSmall(rows) ? IndexFiles.Purpose.SEGMENT : IndexFiles.Purpose.PIECE; }
+    @Override
+    public IndexFiles.Purpose purpose(boolean wholeSegment, long rows) {
+        return wholeSegment && isSmall(rows) ? IndexFiles.Purpose.SEGMENT : IndexFiles.Purpose.PIECE;
+    }
 
-@Override
-public boolean mayQueue(int place, int pieces, int unfinished) { return true; }
+    @Override
+    public boolean mayQueue(int place, int pieces, int unfinished) {
+        return true;
+    }
 
-/** Ranges are of one size, so they come in whole rounds over the slots. */
+    /** Ranges are of one size, so they come in whole rounds over the slots. */
     int ranges(long segmentRows, int pieces) {
         if (pieces == 1 && isSmall(segmentRows)) {
             return 1;

@@ -1,23 +1,24 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.MergePlan;
-import io.tidemark.format.run.Layout;
-import io.tidemark.engine.NodeContext;
-import io.tidemark.core.Envelope;
-import io.tidemark.store.Upload;
-import io.tidemark.store.Slice;
-import io.tidemark.store.ObjectStore;
-import java.util.Map;
-import io.tidemark.format.run.MergeSource;
-import java.nio.ByteBuffer;
-import io.tidemark.engine.task.Task;
-import io.tidemark.engine.task.Output;
-import io.tidemark.format.run.Clipping;
-import io.tidemark.format.run.Clipper;
-import java.util.TreeMap;
-import java.util.List;
-import io.tidemark.format.run.Cut;
+
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.run.Clipper;
+import io.tidemark.format.run.Clipping;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.MergeSource;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
 import io.tidemark.timeline.log.Smile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Reads the directories of some pieces once, and writes one object that has, for each key range, its {@link Clipping}s of them.
@@ -27,7 +28,13 @@ import io.tidemark.timeline.log.Smile;
  * @param keepers the URL of a worker for each piece, by its location, where one is known
  * @param ranges the numbers of those that are wanted
  */
-public record ClipPieces(Layout layout, List<MergeSource> sources, Map<String, String> keepers, List<Cut> cuts, List<Integer> ranges, Output output)
+public record ClipPieces(
+        Layout layout,
+        List<MergeSource> sources,
+        Map<String, String> keepers,
+        List<Cut> cuts,
+        List<Integer> ranges,
+        Output output)
         implements Task<ClipPieces.Written> {
     private static final Envelope ENVELOPE = new Envelope("TMCL", 1);
 
@@ -39,7 +46,8 @@ public record ClipPieces(Layout layout, List<MergeSource> sources, Map<String, S
             byte[] sealed = store.read(slice);
             ByteBuffer body = ENVELOPE.open(sealed, slice.location());
             if (checksumOf(sealed) != checksum) {
-                throw new DamagedObjectException(slice.location(), "it holds other clippings than those that were written");
+                throw new DamagedObjectException(
+                        slice.location(), "it holds other clippings than those that were written");
             }
             byte[] encoded = new byte[body.remaining()];
             body.get(encoded);
@@ -59,13 +67,15 @@ public record ClipPieces(Layout layout, List<MergeSource> sources, Map<String, S
     @Override
     public Written run(NodeContext node) {
         Clipper clipper = new Clipper(node.store(), node.scheduler(), node.cache(), layout, sources);
-        Written written = new Written(output.names(node, "clips").get(), new long[ranges.size()], new int[ranges.size()]);
+        Written written =
+                new Written(output.names(node, "clips").get(), new long[ranges.size()], new int[ranges.size()]);
         try (Upload upload = node.store().upload(written.location())) {
             long end = 0;
             for (int place = 0; place < ranges.size(); place++) {
                 node.scheduler().giveWay();
                 int range = ranges.get(place);
-                byte[] sealed = ENVELOPE.seal(Smile.write(forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
+                byte[] sealed = ENVELOPE.seal(
+                        Smile.write(forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
                 upload.write(sealed, 0, sealed.length);
                 end += sealed.length;
                 written.ends()[place] = end;

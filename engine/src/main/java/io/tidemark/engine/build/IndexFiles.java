@@ -1,11 +1,11 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.RunUse;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.RunUse;
 import java.util.List;
 
 /** Writes the entries of some files. */
@@ -18,9 +18,9 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
     public enum Purpose {
         /** An input for a backfill's merge. */
         PIECE,
-/** The same for a large backfill. */
-PIECE_OF_MANY,
-/** All of a backfill's segment, which needs no merge. */
+        /** The same for a large backfill. */
+        PIECE_OF_MANY,
+        /** All of a backfill's segment, which needs no merge. */
         SEGMENT,
         /** A run for files that came after the plan. */
         LATER_FILES
@@ -34,10 +34,10 @@ PIECE_OF_MANY,
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
         RunUse use = switch (purpose) {
-case PIECE -> RunUse.PIECE;
-case PIECE_OF_MANY -> RunUse.PIECE_OF_MANY;
-case SEGMENT, LATER_FILES -> RunUse.FINAL;
-};
+            case PIECE -> RunUse.PIECE;
+            case PIECE_OF_MANY -> RunUse.PIECE_OF_MANY;
+            case SEGMENT, LATER_FILES -> RunUse.FINAL;
+        };
         return new Shards(
                 node.runWriter().index(index, files, use, output.names(node, "run")),
                 use == RunUse.FINAL ? null : node.pieces().url());

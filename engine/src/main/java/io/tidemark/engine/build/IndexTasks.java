@@ -12,7 +12,6 @@ import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,17 +24,25 @@ public final class IndexTasks {
 
     static CompletableFuture<Run> index(
             Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
-return write(job, group, index, files, purpose).thenApply(written -> runOf(files, written));
-}
+        return write(job, group, index, files, purpose).thenApply(written -> runOf(files, written));
+    }
 
-static CompletableFuture<Shards> write(Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
-return files.isEmpty() ? CompletableFuture.completedFuture(new Shards(List.of()))
-: job.run(new IndexFiles(index, files.stream().map(DataFile::source).toList(), purpose, job.output()), group);
-}
+    static CompletableFuture<Shards> write(
+            Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
+        return files.isEmpty()
+                ? CompletableFuture.completedFuture(new Shards(List.of()))
+                : job.run(
+                        new IndexFiles(
+                                index, files.stream().map(DataFile::source).toList(), purpose, job.output()),
+                        group);
+    }
 
-static Run runOf(List<DataFile> files, Shards written) {
-return new Run(files.stream().mapToLong(DataFile::id).toArray(), files.stream().mapToInt(DataFile::rows).toArray(), written.list());
-}
+    static Run runOf(List<DataFile> files, Shards written) {
+        return new Run(
+                files.stream().mapToLong(DataFile::id).toArray(),
+                files.stream().mapToInt(DataFile::rows).toArray(),
+                written.list());
+    }
 
     public static CompletableFuture<List<Shard>> merge(
             Job job,

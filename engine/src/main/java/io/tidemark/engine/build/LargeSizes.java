@@ -1,10 +1,11 @@
 package io.tidemark.engine.build;
-import java.util.stream.IntStream;
-import io.tidemark.format.run.Run;
-import io.tidemark.format.run.MergePlan;
-import java.util.List;
-import io.tidemark.format.run.Layout;
+
 import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Run;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How a backfill of billions of rows divides its work. Its merges read pieces times ranges slices, so both are as large as
@@ -16,7 +17,7 @@ import io.tidemark.format.run.Cut;
 record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes {
     private static final int USUAL_PIECES = 2048;
     private static final int MOST_PIECES = 8192;
-    
+
     /** With two halves to a range, each slot gets two whole ranges and then a half. */
     private static final int HALF_RANGES_PER_SLOT = 5;
 
@@ -28,7 +29,9 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
     public long pieceRows(long segmentRows, long rowsLeft) {
         long largest = Math.clamp(segmentRows / USUAL_PIECES, taskRows + taskRows / 2, 3 * taskRows);
         long wanted = Math.clamp(rowsLeft / slots, Math.ceilDiv(largest, 2), largest);
-        long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.max(Math.ceilDiv(rowsPerSecond, 2), segmentRows / USUAL_PIECES);
+        long allowed = rowsPerSecond == 0
+                ? Long.MAX_VALUE
+                : Math.max(Math.ceilDiv(rowsPerSecond, 2), segmentRows / USUAL_PIECES);
         return Math.max(Math.min(wanted, allowed), segmentRows / MOST_PIECES);
     }
 
@@ -40,8 +43,12 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
     @Override
     public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
         long halfRows = Math.clamp(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), taskRows, 4 * taskRows);
-        List<Cut> halves = MergePlan.cuts(layout, pieces, (int) Math.min(MOST_PIECES, Math.ceilDiv(segmentRows, halfRows)));
-        return IntStream.range(0, halves.size()).filter(cut -> cut % 2 == 1 || cut >= halves.size() - slots).mapToObj(halves::get).toList();
+        List<Cut> halves =
+                MergePlan.cuts(layout, pieces, (int) Math.min(MOST_PIECES, Math.ceilDiv(segmentRows, halfRows)));
+        return IntStream.range(0, halves.size())
+                .filter(cut -> cut % 2 == 1 || cut >= halves.size() - slots)
+                .mapToObj(halves::get)
+                .toList();
     }
 
     @Override

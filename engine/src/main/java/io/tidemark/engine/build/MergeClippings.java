@@ -1,23 +1,25 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.Layout;
+
 import io.tidemark.engine.NodeContext;
-import java.util.Map;
-import io.tidemark.format.run.RunMerger;
+import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.run.Clipping;
-import io.tidemark.engine.task.Output;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.RunMerger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import io.tidemark.format.run.Cut;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one key range of a large backfill's pieces.
  *
  * @param parts in the order of the pieces
  */
-public record MergeClippings(Layout layout, Cut from, @Nullable Cut to, List<ClipPieces.Part> parts, Output output) implements Task<Shards> {
+public record MergeClippings(
+        Layout layout, Cut from, @Nullable Cut to, List<ClipPieces.Part> parts, Output output) implements Task<Shards> {
     private static final int PARALLEL_READS = 32;
 
     @Override
@@ -28,8 +30,12 @@ public record MergeClippings(Layout layout, Cut from, @Nullable Cut to, List<Cli
             clippings.addAll(some.clippings());
             keepers.putAll(some.keepers());
         }
-        return node.pieces().merge(node, keepers, (store, prefetch) -> new Shards(
-                new RunMerger(store, prefetch, node.scheduler(), node.cache()).merge(layout, from, to, clippings, output.names(node, "run"))));
+        return node.pieces()
+                .merge(
+                        node,
+                        keepers,
+                        (store, prefetch) -> new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache())
+                                .merge(layout, from, to, clippings, output.names(node, "run"))));
     }
 
     @Override

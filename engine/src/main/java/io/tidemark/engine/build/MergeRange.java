@@ -1,10 +1,10 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.RunMerger;
 import io.tidemark.store.ObjectStore;
@@ -32,7 +32,11 @@ public record MergeRange(
                         .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
             }
         }
-        return node.pieces().merge(node, byLocation, (store, prefetch) -> merge(node, Enclosure.before(store, enclosures), prefetch));
+        return node.pieces()
+                .merge(
+                        node,
+                        byLocation,
+                        (store, prefetch) -> merge(node, Enclosure.before(store, enclosures), prefetch));
     }
 
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {

@@ -1,10 +1,11 @@
 package io.tidemark.engine.build;
-import java.util.stream.IntStream;
-import io.tidemark.store.Slice;
-import java.util.List;
-import io.tidemark.format.run.Prefetch;
-import io.tidemark.timeline.log.Smile;
+
 import io.tidemark.format.run.KeptPieces;
+import io.tidemark.format.run.Prefetch;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.log.Smile;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What one worker asks another for, and how that answers. It never reads the store.
@@ -50,7 +51,10 @@ final class PieceReply {
         if (flags < 0) {
             return false;
         }
-        List<Prefetch.Read> answered = IntStream.range(0, reads.size()).filter(i -> reply[flags + i] == 1).mapToObj(reads::get).toList();
+        List<Prefetch.Read> answered = IntStream.range(0, reads.size())
+                .filter(i -> reply[flags + i] == 1)
+                .mapToObj(reads::get)
+                .toList();
         if (answered.stream().mapToLong(read -> read.slice().length()).sum() != flags) {
             return false;
         }

@@ -1,7 +1,4 @@
 package io.tidemark.engine.build;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexFiles.Purpose;
@@ -11,29 +8,28 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.MergePlan;
-import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.PieceSorted;
-import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.SegmentCut;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
 final class SegmentBackfill {
 
-private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
+    private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
 
     /** {@code begun} is the run so far of a file that is sorted in steps. */
     private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles) {}
@@ -43,9 +39,8 @@ private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
     private final IndexSpec index;
     private final Pacer pacer;
     private final SteppedSort steps;
-private long rowsLeftFromId = -1;
-private long rowsLeft;
-    
+    private long rowsLeftFromId = -1;
+    private long rowsLeft;
 
     SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
         this.term = term;
@@ -68,22 +63,25 @@ private long rowsLeft;
     private List<CompletableFuture<Run>> queueSorting(Segment segment, long rows) {
         TaskGroup group = new TaskGroup(Lane.BUILD);
         Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
-// Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
-List<Gap> gaps = Groups.spread(unsorted(segment, rows), Gap::manyFiles);
-AtomicInteger unfinished = new AtomicInteger();
-for (Gap gap : gaps) {
-BooleanSupplier inTurn = () -> job.failed() || sizes(rows).mayQueue(sorting.size(), gaps.size(), unfinished.get());
-while (!term.awaitCondition(LOOK_FOR_MORE_SLOTS, inTurn)) {
-job.check();
-}
-job.check();
-unfinished.incrementAndGet();
-sorting.put(gap.fromId(), job.vital(sortInTime(segment, rows, gap, group).thenApply(piece -> {
-unfinished.decrementAndGet();
-job.record(new PieceSorted(index.id(), segment.fromId(), piece));
-return piece.run();
-})));
-}
+        // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
+        List<Gap> gaps = Groups.spread(unsorted(segment, rows), Gap::manyFiles);
+        AtomicInteger unfinished = new AtomicInteger();
+        for (Gap gap : gaps) {
+            BooleanSupplier inTurn =
+                    () -> job.failed() || sizes(rows).mayQueue(sorting.size(), gaps.size(), unfinished.get());
+            while (!term.awaitCondition(LOOK_FOR_MORE_SLOTS, inTurn)) {
+                job.check();
+            }
+            job.check();
+            unfinished.incrementAndGet();
+            sorting.put(
+                    gap.fromId(),
+                    job.vital(sortInTime(segment, rows, gap, group).thenApply(piece -> {
+                        unfinished.decrementAndGet();
+                        job.record(new PieceSorted(index.id(), segment.fromId(), piece));
+                        return piece.run();
+                    })));
+        }
         term.board().seal(group);
         return List.copyOf(sorting.values());
     }
@@ -95,7 +93,7 @@ return piece.run();
                                 .map(Segment.Piece::run),
                         job.awaitAll(sorting).stream())
                 .toList();
-        
+
         // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
         TableState cut = term.record(
                         new SegmentCut(index.id(), segment.fromId(), sizes(rows).cuts(index.layout(), pieces, rows)))
@@ -112,13 +110,16 @@ return piece.run();
     }
 
     /** Calls come in the order of the files, and after a takeover there may be hundreds, so each goes on from the last. */
-private long rowsFrom(long fromId) {
-rowsLeft = rowsLeftFromId < 0 ? retainedRows(fromId, term.state().index(index.id()).plan().fileIds()) : rowsLeft - retainedRows(rowsLeftFromId, fromId);
-rowsLeftFromId = fromId;
-return rowsLeft;
-}
+    private long rowsFrom(long fromId) {
+        rowsLeft = rowsLeftFromId < 0
+                ? retainedRows(fromId, term.state().index(index.id()).plan().fileIds())
+                : rowsLeft - retainedRows(rowsLeftFromId, fromId);
+        rowsLeftFromId = fromId;
+        return rowsLeft;
+    }
 
-private Sizes sizes(long segmentRows) { return Sizes.of(segmentRows, term.settings(), term.board().slots(), pacer.rowsPerSecond());
+    private Sizes sizes(long segmentRows) {
+        return Sizes.of(segmentRows, term.settings(), term.board().slots(), pacer.rowsPerSecond());
     }
 
     private List<Gap> unsorted(Segment segment, long segmentRows) {
@@ -171,7 +172,8 @@ private Sizes sizes(long segmentRows) { return Sizes.of(segmentRows, term.settin
 
     private CompletableFuture<Segment.Piece> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
         if (gap.begun() instanceof Run begun) {
-            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group).thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
+            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group)
+                    .thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
         }
         long rows = retainedRows(gap.fromId(), gap.toId());
         pacer.pay(job, rows);
@@ -183,7 +185,9 @@ private Sizes sizes(long segmentRows) { return Sizes.of(segmentRows, term.settin
     private CompletableFuture<Segment.Piece> sort(Gap gap, Purpose purpose, TaskGroup group) {
         List<DataFile> files =
                 term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
-        return IndexTasks.write(job, group, index, files, purpose).thenApply(written -> new Segment.Piece(gap.fromId(), gap.toId(), IndexTasks.runOf(files, written), false, written.keeper()))
+        return IndexTasks.write(job, group, index, files, purpose)
+                .thenApply(written -> new Segment.Piece(
+                        gap.fromId(), gap.toId(), IndexTasks.runOf(files, written), false, written.keeper()))
                 .exceptionallyCompose(failure -> {
                     boolean someExpired =
                             files.stream().anyMatch(file -> !term.state().retains(file.id()));
@@ -193,7 +197,7 @@ private Sizes sizes(long segmentRows) { return Sizes.of(segmentRows, term.settin
                 });
     }
 
-private void merge(Segment segment) {
-new SegmentMerge(term, job, index, pacer, segment).run();
-}
+    private void merge(Segment segment) {
+        new SegmentMerge(term, job, index, pacer, segment).run();
+    }
 }

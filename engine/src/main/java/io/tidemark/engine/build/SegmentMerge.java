@@ -1,23 +1,24 @@
 package io.tidemark.engine.build;
-import java.util.stream.IntStream;
-import io.tidemark.format.run.Run;
-import io.tidemark.format.run.MergePlan;
-import io.tidemark.format.run.Shard;
+
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.job.Term;
-import io.tidemark.timeline.state.Segment;
 import io.tidemark.engine.job.Job;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.timeline.change.RangeMerged;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.MergeSource;
 import io.tidemark.format.run.RangeMerge;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import java.util.Objects;
-import io.tidemark.engine.task.Lane;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.RangeMerged;
+import io.tidemark.timeline.state.Segment;
 import java.util.ArrayList;
 import java.util.List;
-import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.Cut;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Has workers merge the ranges of a sorted segment that the timeline has not recorded yet. */
 record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment segment) {
@@ -36,10 +37,18 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
         List<Run> pieces = segment.pieceRuns();
         if (cuts.points().isEmpty() && needsNoMerge(pieces)) {
-            job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), 0, pieces.getFirst().shards()));
+            job.record(new RangeMerged(
+                    index.id(),
+                    segment.fromId(),
+                    cuts.instant(),
+                    0,
+                    pieces.getFirst().shards()));
             return;
         }
-        List<Integer> wanted = IntStream.rangeClosed(0, cuts.points().size()).filter(range -> !segment.ranges().containsKey(range)).boxed().toList();
+        List<Integer> wanted = IntStream.rangeClosed(0, cuts.points().size())
+                .filter(range -> !segment.ranges().containsKey(range))
+                .boxed()
+                .toList();
         long rows = IndexTasks.coveredRows(pieces);
         PieceKeepers keepers = new PieceKeepers(segment, term.board().workerUrls());
         RangeTasks tasks = Sizes.isLarge(rows, term.settings())
@@ -50,7 +59,9 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         for (int place = 0; place < wanted.size(); place++) {
             int range = wanted.get(place);
             pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
-            merging.add(job.vital(tasks.start(place, group).thenAccept(shards -> job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), range, shards)))));
+            merging.add(job.vital(tasks.start(place, group)
+                    .thenAccept(shards ->
+                            job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), range, shards)))));
         }
         term.board().seal(group);
         job.awaitAll(merging);
@@ -67,23 +78,39 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
     /** Clippings take a second or two, so they are not recorded, and a new sequencer has them made again. */
     private RangeTasks ofClippings(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceKeepers keepers) {
         List<MergeSource> sources = MergePlan.sources(pieces);
-        double bytes = sources.stream().mapToLong(source -> source.address().directoryLength()).sum();
+        double bytes = sources.stream()
+                .mapToLong(source -> source.address().directoryLength())
+                .sum();
         double bytesPerTask = Math.min(MOST_DIRECTORY_BYTES_PER_TASK, bytes / LEAST_CLIPPING_TASKS);
         TaskGroup clipping = new TaskGroup(Lane.BUILD, true);
-        List<CompletableFuture<ClipPieces.Written>> running = Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
-                .map(some -> job.run(new ClipPieces(index.layout(), some, keepers.of(some), cuts, wanted, job.output()), clipping))
-                .toList();
+        List<CompletableFuture<ClipPieces.Written>> running =
+                Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
+                        .map(some -> job.run(
+                                new ClipPieces(index.layout(), some, keepers.of(some), cuts, wanted, job.output()),
+                                clipping))
+                        .toList();
         term.board().seal(clipping);
         List<ClipPieces.Written> clipped = job.awaitAll(running);
         return (place, group) -> {
             int range = wanted.get(place);
-            List<ClipPieces.Part> parts = clipped.stream().map(written -> written.part(place)).toList();
-            return job.run(new MergeClippings(index.layout(), MergePlan.from(cuts, range), MergePlan.to(cuts, range), parts, job.output()), group).thenApply(Shards::list);
+            List<ClipPieces.Part> parts =
+                    clipped.stream().map(written -> written.part(place)).toList();
+            return job.run(
+                            new MergeClippings(
+                                    index.layout(),
+                                    MergePlan.from(cuts, range),
+                                    MergePlan.to(cuts, range),
+                                    parts,
+                                    job.output()),
+                            group)
+                    .thenApply(Shards::list);
         };
     }
 
     /** One shard is in order, and with no dropped file its ordinals are those of the merged run. */
     private static boolean needsNoMerge(List<Run> pieces) {
-        return pieces.size() == 1 && pieces.getFirst().shards().size() == 1 && IndexTasks.coveredRows(pieces) == pieces.getFirst().rows();
+        return pieces.size() == 1
+                && pieces.getFirst().shards().size() == 1
+                && IndexTasks.coveredRows(pieces) == pieces.getFirst().rows();
     }
 }

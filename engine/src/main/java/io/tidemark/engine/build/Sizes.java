@@ -1,9 +1,10 @@
 package io.tidemark.engine.build;
-import io.tidemark.format.run.Run;
-import io.tidemark.format.run.Layout;
-import java.util.List;
-import io.tidemark.format.run.Cut;
+
 import io.tidemark.engine.Settings;
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
+import java.util.List;
 
 /** How a backfill divides the work of one segment. */
 sealed interface Sizes permits BackfillSizes, LargeSizes {
@@ -11,7 +12,9 @@ sealed interface Sizes permits BackfillSizes, LargeSizes {
     int SHARE_OF_A_FULL_SEGMENT_THAT_IS_LARGE = 32;
 
     static Sizes of(long segmentRows, Settings settings, int slots, long rowsPerSecond) {
-        return isLarge(segmentRows, settings) ? new LargeSizes(settings.taskRows(), slots, rowsPerSecond) : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond);
+        return isLarge(segmentRows, settings)
+                ? new LargeSizes(settings.taskRows(), slots, rowsPerSecond)
+                : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond);
     }
 
     static boolean isLarge(long segmentRows, Settings settings) {

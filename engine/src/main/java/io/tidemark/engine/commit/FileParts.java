@@ -1,5 +1,4 @@
 package io.tidemark.engine.commit;
-import java.util.function.Function;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -20,6 +19,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
@@ -35,9 +35,9 @@ final class FileParts {
     private static final int PARALLEL_FOOTERS_IN_FOLDERS = 8;
 
     /** The server also has the workers' results to take. */
-private static final int PARALLEL_FOOTERS_BESIDE_WORKERS = 32;
+    private static final int PARALLEL_FOOTERS_BESIDE_WORKERS = 32;
 
-private static final int PARALLEL_KEY_READS = 8;
+    private static final int PARALLEL_KEY_READS = 8;
     private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
@@ -56,10 +56,12 @@ private static final int PARALLEL_KEY_READS = 8;
     List<ParquetSource> inspect(List<String> files) {
         boolean inFolders = files.stream().allMatch(Locations::isFileUri);
         SharedInspection shared = new SharedInspection(leader.term(), table.schema());
-boolean sharing = shared.isWorthwhile(files);
-int parallelism = inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : sharing ? PARALLEL_FOOTERS_BESIDE_WORKERS : PARALLEL_FOOTERS;
-Function<List<String>, List<ParquetSource>> here = some -> node.scheduler().map(some, parallelism, this::inspect);
-return sharing ? shared.inspect(files, here) : here.apply(files);
+        boolean sharing = shared.isWorthwhile(files);
+        int parallelism =
+                inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : sharing ? PARALLEL_FOOTERS_BESIDE_WORKERS : PARALLEL_FOOTERS;
+        Function<List<String>, List<ParquetSource>> here =
+                some -> node.scheduler().map(some, parallelism, this::inspect);
+        return sharing ? shared.inspect(files, here) : here.apply(files);
     }
 
     List<Part> withoutKeys(List<ParquetSource> sources) {

@@ -1,11 +1,12 @@
 package io.tidemark.engine.commit;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.engine.task.Task;
-import io.tidemark.engine.NodeContext;
-import io.tidemark.format.parquet.ParquetFiles;
-import java.util.List;
+
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Schema;
+import java.util.List;
 
 /** Inspects some files of a large commit. */
 public record ReadFooters(Schema schema, List<String> files) implements Task<ReadFooters.Found> {

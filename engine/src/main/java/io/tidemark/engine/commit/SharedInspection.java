@@ -1,14 +1,15 @@
 package io.tidemark.engine.commit;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.format.parquet.ParquetSource;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.engine.task.Lane;
-import java.util.List;
-import io.tidemark.engine.job.Term;
-import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.cluster.rpc.Result;
-import java.util.ArrayList;
+
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -27,7 +28,10 @@ record SharedInspection(Term term, Schema schema) {
 
     /** @param here inspects files on this server */
     List<ParquetSource> inspect(List<String> files, Function<List<String>, List<ParquetSource>> here) {
-        int perTask = Math.clamp(files.size() / (TASKS_PER_SLOT * Math.max(1, term.board().slots())), LEAST_FILES_PER_TASK, MOST_FILES_PER_TASK);
+        int perTask = Math.clamp(
+                files.size() / (TASKS_PER_SLOT * Math.max(1, term.board().slots())),
+                LEAST_FILES_PER_TASK,
+                MOST_FILES_PER_TASK);
         List<List<String>> groups = Groups.ofSize(files, perTask);
         TaskGroup group = new TaskGroup(Lane.BUILD, true);
         List<CompletableFuture<Result>> tasks = groups.stream()
@@ -46,6 +50,8 @@ record SharedInspection(Term term, Schema schema) {
     }
 
     private static List<ParquetSource> withdrawOrTake(CompletableFuture<Result> task) {
-        return task.cancel(false) || task.resultNow().failure() != null ? List.of() : task.resultNow().get(ReadFooters.Found.class).sources();
+        return task.cancel(false) || task.resultNow().failure() != null
+                ? List.of()
+                : task.resultNow().get(ReadFooters.Found.class).sources();
     }
 }

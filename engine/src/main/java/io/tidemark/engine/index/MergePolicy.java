@@ -1,7 +1,6 @@
 package io.tidemark.engine.index;
 
 import io.tidemark.engine.job.Groups;
-
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +21,11 @@ record MergePolicy(long smallRunRows) {
     /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
     List<List<StoredRun>> choose(List<StoredRun> runs) {
         Map<Integer, List<StoredRun>> tiers = runs.stream()
-                
                 .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
         List<List<StoredRun>> merges = new ArrayList<>();
         tiers.forEach((tier, members) -> {
             if (members.size() >= runsPerMerge(tier)) {
-                Groups.ofSize(members, MOST_RUNS_PER_MERGE)
-                        .stream()
+                Groups.ofSize(members, MOST_RUNS_PER_MERGE).stream()
                         .filter(group -> group.size() > 1)
                         .forEach(merges::add);
             }

@@ -31,9 +31,9 @@ public final class RunUpkeep {
     private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
 
     /** Each becomes a shard, which the table's state lists. */
-private static final int MOST_RANGES = 4096;
+    private static final int MOST_RANGES = 4096;
 
-private final Term term;
+    private final Term term;
     private final IndexSpec index;
     private final KeptEntries entries;
     private final Set<Long> merging = ConcurrentHashMap.newKeySet();
@@ -162,10 +162,8 @@ private final Term term;
         TaskGroup tasks = new TaskGroup(
                 lane, lane == Lane.UPKEEP && rows <= 4 * term.settings().taskRows());
         boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
-        List<Cut> cuts = MergePlan.cuts(
-                index.layout(),
-                inputs,
-                (int) Math.min(MOST_RANGES, Math.ceilDiv(rows, term.settings().taskRows())));
+        List<Cut> cuts = MergePlan.cuts(index.layout(), inputs, (int)
+                Math.min(MOST_RANGES, Math.ceilDiv(rows, term.settings().taskRows())));
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
                 .map(range -> IndexTasks.merge(
                         job, tasks, index, range, List.of(), enclose ? entries.take(range) : List.of()))

@@ -1,15 +1,15 @@
 package io.tidemark.engine.task;
-import io.tidemark.engine.build.MergeClippings;
-import io.tidemark.engine.commit.ReadFooters;
-import io.tidemark.engine.build.ClipPieces;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.build.ClipPieces;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.IndexRows;
+import io.tidemark.engine.build.MergeClippings;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.commit.ReadFooters;
 import io.tidemark.engine.compaction.CarryDeaths;
 import io.tidemark.engine.compaction.CompactFiles;
 import io.tidemark.engine.folding.FoldDeaths;
@@ -28,9 +28,9 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(MergeRange.class),
-@JsonSubTypes.Type(ClipPieces.class),
-@JsonSubTypes.Type(MergeClippings.class),
-@JsonSubTypes.Type(ReadFooters.class),
+    @JsonSubTypes.Type(ClipPieces.class),
+    @JsonSubTypes.Type(MergeClippings.class),
+    @JsonSubTypes.Type(ReadFooters.class),
     @JsonSubTypes.Type(DealKeys.class),
     @JsonSubTypes.Type(SiftFiles.class),
     @JsonSubTypes.Type(SettleRange.class),

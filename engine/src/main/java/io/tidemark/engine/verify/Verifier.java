@@ -32,8 +32,8 @@ public final class Verifier {
     private static final int MAX_FILES_NAMED = 20;
 
     private static final int MOST_RANGES_PER_SURVEY = 8;
-/** A survey and its result name every file, so with many files it takes more ranges. */
-private static final int FILES_PER_RANGE = 8192;
+    /** A survey and its result name every file, so with many files it takes more ranges. */
+    private static final int FILES_PER_RANGE = 8192;
     /** The server holds a result for each, which grows with the table's files. */
     private static final int MOST_SURVEYS_AT_ONCE = 128;
 
@@ -123,7 +123,10 @@ private static final int FILES_PER_RANGE = 8192;
         if (workers != null) {
             int atOnce = atOnce(workers);
             List<EntrySurvey> surveys = left.stream()
-                    .gather(Gatherers.windowFixed(Math.clamp(left.size() / (2L * atOnce), 1, Math.max(MOST_RANGES_PER_SURVEY, files.size() / FILES_PER_RANGE))))
+                    .gather(Gatherers.windowFixed(Math.clamp(
+                            left.size() / (2L * atOnce),
+                            1,
+                            Math.max(MOST_RANGES_PER_SURVEY, files.size() / FILES_PER_RANGE))))
                     .map(surveyOf)
                     .toList();
             view.readers()

@@ -1,8 +1,4 @@
 package io.tidemark.engine.build;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import io.tidemark.format.run.Cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +14,7 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MergePlan;
@@ -31,7 +28,10 @@ import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.log.Smile;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,7 +54,7 @@ class PieceExchangeTest {
     private final AtomicInteger calls = new AtomicInteger();
     private final NodeContext keeper = worker("keeper", new CountingStore(store), request -> request);
     private final ParquetSource file = file();
-private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
+    private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
 
     @AfterEach
     void stop() {
@@ -115,8 +115,8 @@ private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Pur
         });
         Slice slice = piece.list().getFirst().slice().slice(0, 100);
         for (int i = 0; i < 500; i++) {
-            byte[] read =
-                    cutOff.pieces().merge(cutOff, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
+            byte[] read = cutOff.pieces()
+                    .merge(cutOff, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
             assertThat(read).isEqualTo(store.read(slice));
         }
         assertThat(calls).hasValue(8);
@@ -131,53 +131,65 @@ private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Pur
                         new Slice(kept.location(), 0, -1),
                         new Slice(kept.location(), 1, kept.length()),
                         new Slice(kept.location(), Long.MAX_VALUE, Long.MAX_VALUE)))
-                .allSatisfy(slice -> assertThat(PieceExchange.answer(keeper, Smile.write(new PieceReply.Request(List.of(slice))))).containsExactly(0));
+                .allSatisfy(slice -> assertThat(
+                                PieceExchange.answer(keeper, Smile.write(new PieceReply.Request(List.of(slice)))))
+                        .containsExactly(0));
     }
 
     @Test
-void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory() {
-List<Run> pieces = new ArrayList<>();
-Map<String, String> keepers = new HashMap<>();
-for (int i = 0; i < 5; i++) {
-List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT).run(keeper).list();
-pieces.add(new Run(new long[] {i}, new int[] {ROWS}, shards));
-shards.forEach(shard -> keepers.put(shard.slice().location(), "keeper"));
-}
-List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
-ClipPieces.Written clipped = new ClipPieces(Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT).run(keeper);
-NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
+    void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory() {
+        List<Run> pieces = new ArrayList<>();
+        Map<String, String> keepers = new HashMap<>();
+        for (int i = 0; i < 5; i++) {
+            List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT)
+                    .run(keeper)
+                    .list();
+            pieces.add(new Run(new long[] {i}, new int[] {ROWS}, shards));
+            shards.forEach(shard -> keepers.put(shard.slice().location(), "keeper"));
+        }
+        List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
+        ClipPieces.Written clipped = new ClipPieces(
+                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT)
+                .run(keeper);
+        NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 
-Shards merged = new MergeClippings(Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT).run(merger);
+        Shards merged =
+                new MergeClippings(Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT).run(merger);
 
-assertThat(calls).hasValue(1);
-assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(1);
-Shards expected = new MergeRange(Layout.HASH, MergePlan.ranges(pieces, cuts).get(7), List.of(), List.of(), OUTPUT).run(keeper);
-assertThat(merged.list()).extracting(Shard::checksum).containsExactly(expected.list().getFirst().checksum());
-}
+        assertThat(calls).hasValue(1);
+        assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(1);
+        Shards expected = new MergeRange(
+                        Layout.HASH, MergePlan.ranges(pieces, cuts).get(7), List.of(), List.of(), OUTPUT)
+                .run(keeper);
+        assertThat(merged.list())
+                .extracting(Shard::checksum)
+                .containsExactly(expected.list().getFirst().checksum());
+    }
 
-@Test
-void losingATenthOfManyKeepersLeavesTheOthersInUse() {
-AtomicInteger asked = new AtomicInteger();
-NodeContext merger = worker("merger", mergersStore, request -> {
-if (asked.incrementAndGet() % 10 == 0) {
-throw ErrorCode.UNAVAILABLE.error("No reply in time");
-}
-return PieceExchange.answer(keeper, request);
-});
-Slice slice = piece.list().getFirst().slice().slice(0, 100);
-for (int i = 0; i < 200; i++) {
-merger.pieces().merge(merger, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
-}
+    @Test
+    void losingATenthOfManyKeepersLeavesTheOthersInUse() {
+        AtomicInteger asked = new AtomicInteger();
+        NodeContext merger = worker("merger", mergersStore, request -> {
+            if (asked.incrementAndGet() % 10 == 0) {
+                throw ErrorCode.UNAVAILABLE.error("No reply in time");
+            }
+            return PieceExchange.answer(keeper, request);
+        });
+        Slice slice = piece.list().getFirst().slice().slice(0, 100);
+        for (int i = 0; i < 200; i++) {
+            merger.pieces().merge(merger, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
+        }
 
-assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(20);
-}
+        assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(20);
+    }
 
-private byte[] answerFromTheStore(byte[] request) {
-byte[] bytes = store.read(Smile.read(request, PieceReply.Request.class).slices().getFirst());
-return ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) 1).array();
-}
+    private byte[] answerFromTheStore(byte[] request) {
+        byte[] bytes = store.read(
+                Smile.read(request, PieceReply.Request.class).slices().getFirst());
+        return ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) 1).array();
+    }
 
-private List<Integer> mergeAsking(UnaryOperator<byte[]> peer) {
+    private List<Integer> mergeAsking(UnaryOperator<byte[]> peer) {
         return mergeOn(worker("merger", mergersStore, peer));
     }
 

@@ -1,5 +1,4 @@
 package io.tidemark.engine.index;
-import java.util.stream.LongStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MergePolicyTest {
@@ -28,13 +28,15 @@ class MergePolicyTest {
     }
 
     @Test
-void theRunsOfAnEarlierReleasesBackfillBecomeOne() {
-for (int segment = 0; segment < 15; segment++) { add(2_000_000_000); }
+    void theRunsOfAnEarlierReleasesBackfillBecomeOne() {
+        for (int segment = 0; segment < 15; segment++) {
+            add(2_000_000_000);
+        }
 
-assertThat(policy.choose(runs)).containsExactly(runs);
-}
+        assertThat(policy.choose(runs)).containsExactly(runs);
+    }
 
-/** Returns the mean number of runs meanwhile. */
+    /** Returns the mean number of runs meanwhile. */
     private double commit(int commits) {
         long sum = 0;
         for (int i = 0; i < commits; i++) {
@@ -52,7 +54,9 @@ assertThat(policy.choose(runs)).containsExactly(runs);
     }
 
     private void add(long rows) {
-        int[] files = LongStream.iterate(rows, left -> left > 0, left -> left - Integer.MAX_VALUE).mapToInt(left -> (int) Math.min(left, Integer.MAX_VALUE)).toArray();
-runs.add(new StoredRun(nextId++, new Run(new long[files.length], files, List.of()), 0));
+        int[] files = LongStream.iterate(rows, left -> left > 0, left -> left - Integer.MAX_VALUE)
+                .mapToInt(left -> (int) Math.min(left, Integer.MAX_VALUE))
+                .toArray();
+        runs.add(new StoredRun(nextId++, new Run(new long[files.length], files, List.of()), 0));
     }
 }

@@ -1,6 +1,4 @@
 package io.tidemark.engine.lookup;
-import io.tidemark.format.run.RunUse;
-import io.tidemark.format.run.Prefetch;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -25,8 +23,10 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
+import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.RunMerger;
+import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.ColumnDefinition;

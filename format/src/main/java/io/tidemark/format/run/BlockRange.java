@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,13 @@ record BlockRange(int from, int to) {
         if (floors.apply(blocks).compareTo(from) < 0) {
             return new BlockRange(blocks, blocks);
         }
-        int first = Math.max(0, Search.first(0, blocks, block -> floors.apply(block).compareTo(from) > 0) - 1);
-        return new BlockRange(first, Search.first(first, blocks, block -> to != null && floors.apply(block).compareTo(to) >= 0));
+        int first =
+                Math.max(0, Search.first(0, blocks, block -> floors.apply(block).compareTo(from) > 0) - 1);
+        return new BlockRange(
+                first,
+                Search.first(
+                        first,
+                        blocks,
+                        block -> to != null && floors.apply(block).compareTo(to) >= 0));
     }
 }

@@ -1,10 +1,11 @@
 package io.tidemark.format.run;
-import java.util.ArrayList;
-import io.tidemark.store.ObjectStore;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the directories of some sorted shards, and cuts {@link Clipping}s from them. */
 public final class Clipper {
@@ -15,8 +16,12 @@ public final class Clipper {
     private final List<Opened> shards;
 
     public Clipper(ObjectStore store, Scheduler scheduler, ReadCache cache, Layout layout, List<MergeSource> sources) {
-        this.shards = scheduler.map(sources, PARALLEL_READS, source -> new Opened(
-                ShardReader.openOnce(store, cache, RunLimits.DEFAULT, layout, source.address()), source.renumbering()));
+        this.shards = scheduler.map(
+                sources,
+                PARALLEL_READS,
+                source -> new Opened(
+                        ShardReader.openOnce(store, cache, RunLimits.DEFAULT, layout, source.address()),
+                        source.renumbering()));
     }
 
     /** In the order of the sources. The cuts are in the merged run's ordinals. */

@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+
 import io.tidemark.store.Slice;
 
 /**

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Directory {
     static final Envelope NARROW = new Envelope("TMRN", 1);
-static final Envelope WIDE = new Envelope("TMRN", 2);
+    static final Envelope WIDE = new Envelope("TMRN", 2);
 
     private static final int NARROW_FROM_KEY_BYTES = 64 << 10;
 
@@ -41,7 +41,7 @@ static final Envelope WIDE = new Envelope("TMRN", 2);
     /** @param shardLength the bytes of the blocks and the directory together */
     static Directory parse(byte[] sealed, long shardLength, String location) {
         Envelope version = Envelope.versionOf(sealed, NARROW, WIDE);
-ByteBuffer body = version.open(sealed, location);
+        ByteBuffer body = version.open(sealed, location);
         try {
             Directory directory = new Directory(body, sealed, version.equals(WIDE));
             directory.check(shardLength);
@@ -61,7 +61,7 @@ ByteBuffer body = version.open(sealed, location);
         blockEnds = ints(body, blocks);
         checksums = ints(body, blocks);
         ordinals = new long[blocks + 1];
-Arrays.setAll(ordinals, cut -> wide ? body.getLong() : body.getInt());
+        Arrays.setAll(ordinals, cut -> wide ? body.getLong() : body.getInt());
         keyEnds = ints(body, blocks + 1);
         keys = new byte[Objects.checkIndex(keyEnds[blocks], length)];
         body.get(keys);
@@ -154,16 +154,16 @@ Arrays.setAll(ordinals, cut -> wide ? body.getLong() : body.getInt());
     }
 
     /** The sealed directory of a shard that has only the blocks from one up to another. */
-byte[] excerpt(int from, int to) {
-DirectoryBuilder excerpt = new DirectoryBuilder(layout, piece);
-Cut ceiling = floor(to);
-for (int block = from; block < to; block++) {
-excerpt.add(blockEnds[block] - start(block), checksums[block], entries[block], floor(block), ceiling);
-}
-return excerpt.seal();
-}
+    byte[] excerpt(int from, int to) {
+        DirectoryBuilder excerpt = new DirectoryBuilder(layout, piece);
+        Cut ceiling = floor(to);
+        for (int block = from; block < to; block++) {
+            excerpt.add(blockEnds[block] - start(block), checksums[block], entries[block], floor(block), ceiling);
+        }
+        return excerpt.seal();
+    }
 
-private int keyStart(int cut) {
+    private int keyStart(int cut) {
         return cut == 0 ? 0 : keyEnds[cut - 1];
     }
 

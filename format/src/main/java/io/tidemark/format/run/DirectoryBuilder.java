@@ -24,11 +24,11 @@ final class DirectoryBuilder {
     }
 
     void add(byte[] block, int length, int entries, Cut floor, Cut lastEntry) {
-add(length, Envelope.checksum(block, 0, length), entries, floor, lastEntry);
-}
+        add(length, Envelope.checksum(block, 0, length), entries, floor, lastEntry);
+    }
 
-void add(int length, int checksum, int entries, Cut floor, Cut lastEntry) {
-blockBytes = Math.addExact(blockBytes, length);
+    void add(int length, int checksum, int entries, Cut floor, Cut lastEntry) {
+        blockBytes = Math.addExact(blockBytes, length);
         floorBytes += floor.key().length;
         blocks.add(new Item(entries, blockBytes, checksum, floor));
         last = lastEntry;
@@ -50,7 +50,10 @@ blockBytes = Math.addExact(blockBytes, length);
         List<Cut> cuts =
                 Stream.concat(blocks.stream().map(Item::floor), Stream.of(last)).toList();
         boolean wide = cuts.stream().anyMatch(cut -> cut.ordinal() > Integer.MAX_VALUE);
-int length = 2 + Integer.BYTES * (2 + 3 * blocks.size() + (wide ? 3 : 2) * cuts.size()) + floorBytes + last.key().length;
+        int length = 2
+                + Integer.BYTES * (2 + 3 * blocks.size() + (wide ? 3 : 2) * cuts.size())
+                + floorBytes
+                + last.key().length;
         ByteBuffer body = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         body.put((byte) (layout == Layout.SORTED ? 0 : 1))
                 .put((byte) (piece ? 1 : 0))
@@ -58,14 +61,20 @@ int length = 2 + Integer.BYTES * (2 + 3 * blocks.size() + (wide ? 3 : 2) * cuts.
         blocks.forEach(block -> body.putInt(block.entries()));
         blocks.forEach(block -> body.putInt(block.end()));
         blocks.forEach(block -> body.putInt(block.checksum()));
-        for (Cut cut : cuts) { if (wide) { body.putLong(cut.ordinal()); } else { body.putInt((int) cut.ordinal()); } }
+        for (Cut cut : cuts) {
+            if (wide) {
+                body.putLong(cut.ordinal());
+            } else {
+                body.putInt((int) cut.ordinal());
+            }
+        }
         int keyEnd = 0;
         for (Cut cut : cuts) {
             keyEnd += cut.key().length;
             body.putInt(keyEnd);
         }
         cuts.forEach(cut -> body.put(cut.key()));
-        return (wide ? Directory.WIDE : Directory.NARROW).seal(
-                body.putInt(length + Envelope.OVERHEAD_BYTES).array());
+        return (wide ? Directory.WIDE : Directory.NARROW)
+                .seal(body.putInt(length + Envelope.OVERHEAD_BYTES).array());
     }
 }

@@ -41,7 +41,8 @@ final class ExternalSort {
             return sorted.shards();
         }
         Run parts = new Run(new long[] {0}, new int[] {(int) rows}, sorted.shards());
-        RunMerger merger = new RunMerger(store, Prefetch.NONE, scheduler, new ReadCache(scheduler, limits.mergeReadBytes()), limits);
+        RunMerger merger = new RunMerger(
+                store, Prefetch.NONE, scheduler, new ReadCache(scheduler, limits.mergeReadBytes()), limits);
         // A range at a time, so that only a part of the directories is held.
         List<Cut> cuts =
                 MergePlan.cuts(layout, List.of(parts), 1 + parts.shards().size() / PARTS_PER_RANGE);
@@ -60,11 +61,7 @@ final class ExternalSort {
     }
 
     private Sorted sortInParts(
-            Layout layout,
-            List<FileKeys> files,
-            int firstOrdinal,
-            int rows, RunUse use,
-            Supplier<String> newLocation) {
+            Layout layout, List<FileKeys> files, int firstOrdinal, int rows, RunUse use, Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use)) {
             EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout, new Strides(scheduler::giveWay)));
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);

@@ -10,8 +10,6 @@ final class HashBlock extends Block {
 
     long[] hashes = {};
 
-    
-
     @Override
     Block sibling() {
         return new HashBlock();
@@ -42,14 +40,13 @@ final class HashBlock extends Block {
             hashes = Arrays.copyOf(hashes, Math.min(entries, 2 * size + count));
             ordinals = Arrays.copyOf(ordinals, hashes.length);
         }
-        
+
         int ordinalsStart = Bits.readStream(bytes, start + HashCuts.BYTES, hashes, size, size + count);
         Bits.readStream(bytes, ordinalsStart, ordinals, size, size + count);
         long hash = firstHash(bytes, start);
         for (int i = 0; i < count; i++) {
             hash += hashes[size + i];
             hashes[size + i] = hash;
-            
         }
         size += count;
     }

@@ -1,15 +1,16 @@
 package io.tidemark.format.run;
+
 import io.tidemark.core.Buffers;
-import java.io.IOException;
-import io.tidemark.store.Slice;
 import io.tidemark.store.ObjectStore;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import org.slf4j.Logger;
+import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store that remembers the last pieces that this process wrote, so that merges need not read them back. The store stays
@@ -57,9 +58,11 @@ public final class KeptPieces extends ForwardingStore {
         this.disk = new PieceShelf(space.diskBytes());
     }
 
-    ObjectStore inner() { return inner; }
+    ObjectStore inner() {
+        return inner;
+    }
 
-/** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
+    /** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
     void keep(String location, long offset, byte[] buffer, int length) {
         memory.add(new PieceShelf.Part(location, offset, length, buffer.length, new InMemory(buffer)));
     }
@@ -68,7 +71,8 @@ public final class KeptPieces extends ForwardingStore {
     void keepOnDisk(String location, long offset, byte[] buffer, int length) {
         try {
             if (length <= space.diskBytes()) {
-                disk.add(new PieceShelf.Part(location, offset, length, length, space.disk().keepCopy(buffer, length)));
+                disk.add(new PieceShelf.Part(
+                        location, offset, length, length, space.disk().keepCopy(buffer, length)));
             }
         } catch (IOException e) {
             if (warned.compareAndSet(false, true)) {
@@ -103,7 +107,9 @@ public final class KeptPieces extends ForwardingStore {
             for (PieceShelf.Part part : parts) {
                 long from = Math.max(slice.offset(), part.offset());
                 long to = Math.min(slice.offset() + slice.length(), part.end());
-                part.bytes().read((int) (from - part.offset()), target, targetOffset + (int) (from - slice.offset()), (int) (to - from));
+                part.bytes()
+                        .read((int) (from - part.offset()), target, targetOffset + (int) (from - slice.offset()), (int)
+                                (to - from));
             }
         } catch (IOException lost) {
             return false;

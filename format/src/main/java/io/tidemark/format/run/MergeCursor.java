@@ -1,14 +1,12 @@
 package io.tidemark.format.run;
-import java.util.Optional;
-import io.tidemark.format.parquet.footer.Chunk;
-import io.tidemark.store.Slice;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ final class MergeCursor {
 
     private List<MergeBuffer.Region> regions = List.of();
     private Prefetch.@Nullable Read firstRead;
-private int chunksRead;
+    private int chunksRead;
     private int nextBlock;
     private int nextEntry;
     private ShardReader.@Nullable Chunk chunk;
@@ -38,15 +36,17 @@ private int chunksRead;
             Scheduler scheduler,
             ShardReader shard,
             Renumbering renumbering,
-            Cut from, @Nullable Cut to, Block block) {
+            Cut from,
+            @Nullable Cut to,
+            Block block) {
         this.store = store;
         this.scheduler = scheduler;
         this.renumbering = renumbering;
         this.from = from;
         this.block = block;
-BlockRange blocks = BlockRange.of(shard.directory(), renumbering, from, to);
-this.nextBlock = blocks.from();
-this.endBlock = blocks.to();
+        BlockRange blocks = BlockRange.of(shard.directory(), renumbering, from, to);
+        this.nextBlock = blocks.from();
+        this.endBlock = blocks.to();
         this.shard = shard.narrowed(nextBlock, endBlock);
     }
 
@@ -64,21 +64,23 @@ this.endBlock = blocks.to();
     }
 
     /** Takes its memory. Returns the read of the first chunk, which others may do for it before {@link #start}. */
-Optional<Prefetch.Read> prepare(MergeBuffer buffer) {
-regions = buffer.regionsFor(wantedBytes());
-if (!regions.isEmpty()) {
-MergeBuffer.Region region = regions.get(0);
-Slice slice = shard.sliceOf(nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()));
-firstRead = slice.length() > region.length() ? null : new Prefetch.Read(slice, region.bytes(), region.start());
-}
-return Optional.ofNullable(firstRead);
-}
+    Optional<Prefetch.Read> prepare(MergeBuffer buffer) {
+        regions = buffer.regionsFor(wantedBytes());
+        if (!regions.isEmpty()) {
+            MergeBuffer.Region region = regions.get(0);
+            Slice slice = shard.sliceOf(nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()));
+            firstRead =
+                    slice.length() > region.length() ? null : new Prefetch.Read(slice, region.bytes(), region.start());
+        }
+        return Optional.ofNullable(firstRead);
+    }
 
-MergeCursor start() {
-if (firstRead != null && firstRead.filled()) {
-MergeBuffer.Region region = regions.get(chunksRead++);
-chunk = shard.chunkIn(nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()), region.bytes(), region.start());
-} else if (nextBlock < endBlock) {
+    MergeCursor start() {
+        if (firstRead != null && firstRead.filled()) {
+            MergeBuffer.Region region = regions.get(chunksRead++);
+            chunk = shard.chunkIn(
+                    nextBlock, shard.chunkEnd(nextBlock, endBlock, region.length()), region.bytes(), region.start());
+        } else if (nextBlock < endBlock) {
             chunk = read(nextBlock);
         }
         return this;

@@ -1,5 +1,4 @@
 package io.tidemark.format.run;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.format.key.KeyHash;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a merge into key ranges that workers can do apart. It reads nothing, and gives the same result each time. */
 public final class MergePlan {
@@ -62,27 +62,26 @@ public final class MergePlan {
             shardsByRange.forEach((range, shards) -> inputs.get(range).add(new RangeMerge.Input(renumbering, shards)));
         });
         return IntStream.rangeClosed(0, cuts.size())
-                .mapToObj(range -> new RangeMerge(from(cuts, range), to(cuts, range),
-                        inputs.get(range)))
+                .mapToObj(range -> new RangeMerge(from(cuts, range), to(cuts, range), inputs.get(range)))
                 .toList();
     }
 
     /** The shards of all runs, in their order. */
-public static List<MergeSource> sources(List<Run> runs) {
-return MergeSource.of(ranges(runs, List.of()).get(0).inputs());
-}
+    public static List<MergeSource> sources(List<Run> runs) {
+        return MergeSource.of(ranges(runs, List.of()).get(0).inputs());
+    }
 
-/** Where the range with this number begins. */
-public static Cut from(List<Cut> cuts, int range) {
-return range == 0 ? Cut.START : cuts.get(range - 1);
-}
+    /** Where the range with this number begins. */
+    public static Cut from(List<Cut> cuts, int range) {
+        return range == 0 ? Cut.START : cuts.get(range - 1);
+    }
 
-/** Null for the last range. */
-public static @Nullable Cut to(List<Cut> cuts, int range) {
-return range == cuts.size() ? null : cuts.get(range);
-}
+    /** Null for the last range. */
+    public static @Nullable Cut to(List<Cut> cuts, int range) {
+        return range == cuts.size() ? null : cuts.get(range);
+    }
 
-private static int rangeOf(Cut entry, List<Cut> cuts) {
+    private static int rangeOf(Cut entry, List<Cut> cuts) {
         return Search.first(0, cuts.size(), cut -> cuts.get(cut).compareTo(entry) > 0);
     }
 

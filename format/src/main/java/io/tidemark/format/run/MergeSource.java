@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+
 import java.util.List;
 
 /** One shard that a merge reads. */

@@ -1,20 +1,23 @@
 package io.tidemark.format.run;
+
 import io.tidemark.store.Slice;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Parts of pieces within a budget. The oldest go first. Safe to share. */
 final class PieceShelf {
     /** @param size what it takes of the budget */
     record Part(String location, long offset, int length, int size, Scratch.Kept bytes) {
-        long end() { return offset + length; }
+        long end() {
+            return offset + length;
+        }
     }
 
     private final long budgetBytes;

@@ -1,4 +1,5 @@
 package io.tidemark.format.run;
+
 import io.tidemark.store.Slice;
 import java.util.List;
 
@@ -19,9 +20,13 @@ public interface Prefetch {
             this.offset = offset;
         }
 
-        public Slice slice() { return slice; }
+        public Slice slice() {
+            return slice;
+        }
 
-        public boolean filled() { return filled; }
+        public boolean filled() {
+            return filled;
+        }
 
         public void fillFrom(byte[] source, int start) {
             System.arraycopy(source, start, target, offset, (int) slice.length());

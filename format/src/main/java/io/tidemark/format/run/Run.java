@@ -16,8 +16,8 @@ public record Run(long[] fileIds, int[] fileRows, List<Shard> shards) {
     public static final long DROPPED = -1;
     public static final long MAX_ROWS = (1L << 48) - 1;
 
-/** Of a run that one task sorts. Larger ones come from merges. */
-public static final int MAX_SORTED_ROWS = Integer.MAX_VALUE;
+    /** Of a run that one task sorts. Larger ones come from merges. */
+    public static final int MAX_SORTED_ROWS = Integer.MAX_VALUE;
 
     /** The run that merging {@code inputs} in this order gives: their files, less the dropped ones. */
     public static Run merged(List<Run> inputs, List<Shard> shards) {
@@ -51,9 +51,11 @@ public static final int MAX_SORTED_ROWS = Integer.MAX_VALUE;
     }
 
     /** The rows of the files that are not dropped. */
-public long coveredRowCount() { return coveredRows().asLongStream().sum(); }
+    public long coveredRowCount() {
+        return coveredRows().asLongStream().sum();
+    }
 
-public long bytes() {
+    public long bytes() {
         return shards.stream().mapToLong(shard -> shard.slice().length()).sum();
     }
 }

@@ -13,8 +13,14 @@ record RunLimits(
         long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes, int writeBytes) {
     static final RunLimits DEFAULT = new RunLimits(400L << 20, 64 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10, 1 << 20);
 
-/** A merge reads only a few blocks of each such piece, and wastes one on average. Each write becomes a file on the worker's disk. */
-RunLimits forLargeBackfill() {
-return new RunLimits(sortBytes, mergeReadBytes, Math.max(2, blockEntries / 4), 2 * shardBlocks, wholeShardBytes, 8 * writeBytes);
-}
+    /** A merge reads only a few blocks of each such piece, and wastes one on average. Each write becomes a file on the worker's disk. */
+    RunLimits forLargeBackfill() {
+        return new RunLimits(
+                sortBytes,
+                mergeReadBytes,
+                Math.max(2, blockEntries / 4),
+                2 * shardBlocks,
+                wholeShardBytes,
+                8 * writeBytes);
+    }
 }

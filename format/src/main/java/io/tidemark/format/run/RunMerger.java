@@ -1,5 +1,4 @@
 package io.tidemark.format.run;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.HeapRoom;
@@ -14,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one key range of several runs. It moves through the range in windows that fit the CPU's cache, takes each
@@ -27,70 +27,93 @@ public final class RunMerger {
     /** Visiting a sorted input costs more, so those windows are larger. */
     private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 8;
 
-/** A merge of clippings has so many inputs that it pays to hold all of each. */
-private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
+    /** A merge of clippings has so many inputs that it pays to hold all of each. */
+    private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
 
-private record Input(ShardReader shard, Renumbering renumbering) {}
+    private record Input(ShardReader shard, Renumbering renumbering) {}
 
-private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
+    private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
 
-private final KeptPieces store;
-private final Prefetch prefetch;
-private final Scheduler scheduler;
-private final ReadCache cache;
-private final RunLimits limits;
+    private final KeptPieces store;
+    private final Prefetch prefetch;
+    private final Scheduler scheduler;
+    private final ReadCache cache;
+    private final RunLimits limits;
 
-public RunMerger(ObjectStore store, Prefetch prefetch, Scheduler scheduler, ReadCache cache) {
-this(new KeptPieces(store, 0), prefetch, scheduler, cache, RunLimits.DEFAULT);
-}
+    public RunMerger(ObjectStore store, Prefetch prefetch, Scheduler scheduler, ReadCache cache) {
+        this(new KeptPieces(store, 0), prefetch, scheduler, cache, RunLimits.DEFAULT);
+    }
 
-RunMerger(KeptPieces store, Prefetch prefetch, Scheduler scheduler, ReadCache cache, RunLimits limits) {
-this.store = store;
-this.prefetch = prefetch;
-this.scheduler = scheduler;
-this.cache = cache;
-this.limits = limits;
-}
+    RunMerger(KeptPieces store, Prefetch prefetch, Scheduler scheduler, ReadCache cache, RunLimits limits) {
+        this.store = store;
+        this.prefetch = prefetch;
+        this.scheduler = scheduler;
+        this.cache = cache;
+        this.limits = limits;
+    }
 
-/** Returns the range's shards in entry order, or none if it has no entry. */
-public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
-List<MergeSource> sources = MergeSource.of(range.inputs());
-IntFunction<Input> open = number -> {
-MergeSource source = sources.get(number);
-return new Input(range.isOnlyRange()
-? ShardReader.openOnce(store, cache, limits, layout, source.address())
-: ShardReader.open(store, cache, limits, layout, source.address()), source.renumbering());
-};
-return merge(layout, range.from(), range.to(), sources.size(), open, limits.mergeReadBytes(), newLocation);
-}
+    /** Returns the range's shards in entry order, or none if it has no entry. */
+    public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
+        List<MergeSource> sources = MergeSource.of(range.inputs());
+        IntFunction<Input> open = number -> {
+            MergeSource source = sources.get(number);
+            return new Input(
+                    range.isOnlyRange()
+                            ? ShardReader.openOnce(store, cache, limits, layout, source.address())
+                            : ShardReader.open(store, cache, limits, layout, source.address()),
+                    source.renumbering());
+        };
+        return merge(layout, range.from(), range.to(), sources.size(), open, limits.mergeReadBytes(), newLocation);
+    }
 
-/** The same, from the clippings of all inputs, in the inputs' order. */
-public List<Shard> merge(Layout layout, Cut from, @Nullable Cut to, List<Clipping> clippings, Supplier<String> newLocation) {
-IntFunction<Input> open = number -> new Input(ShardReader.of(clippings.get(number), layout), clippings.get(number).renumbering());
-return merge(layout, from, to, clippings.size(), open, MORE_READ_BYTES_FOR_CLIPPINGS * limits.mergeReadBytes(), newLocation);
-}
+    /** The same, from the clippings of all inputs, in the inputs' order. */
+    public List<Shard> merge(
+            Layout layout, Cut from, @Nullable Cut to, List<Clipping> clippings, Supplier<String> newLocation) {
+        IntFunction<Input> open = number -> new Input(
+                ShardReader.of(clippings.get(number), layout),
+                clippings.get(number).renumbering());
+        return merge(
+                layout,
+                from,
+                to,
+                clippings.size(),
+                open,
+                MORE_READ_BYTES_FOR_CLIPPINGS * limits.mergeReadBytes(),
+                newLocation);
+    }
 
-private List<Shard> merge(Layout layout, Cut from, @Nullable Cut to, int inputs, IntFunction<Input> open, int mostReadBytes, Supplier<String> newLocation) {
-try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL)) {
-Workspace workspace = Workspace.take(layout, limits, writer);
-List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
-MergeBuffer buffer = new MergeBuffer(
-cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(inputs, mostReadBytes));
-prefetch.fill(cursors.stream().flatMap(cursor -> cursor.prepare(buffer).stream()).toList());
-moveWindows(layout, readEach(inputs, number -> cursors.get(number).start()), to, workspace);
-cursors.forEach(MergeCursor::end);
-buffer.giveBack();
-workspace.finish();
-writer.endShard();
-return writer.shards();
-}
-}
+    private List<Shard> merge(
+            Layout layout,
+            Cut from,
+            @Nullable Cut to,
+            int inputs,
+            IntFunction<Input> open,
+            int mostReadBytes,
+            Supplier<String> newLocation) {
+        try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL)) {
+            Workspace workspace = Workspace.take(layout, limits, writer);
+            List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
+            MergeBuffer buffer = new MergeBuffer(
+                    cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(inputs, mostReadBytes));
+            prefetch.fill(cursors.stream()
+                    .flatMap(cursor -> cursor.prepare(buffer).stream())
+                    .toList());
+            moveWindows(layout, readEach(inputs, number -> cursors.get(number).start()), to, workspace);
+            cursors.forEach(MergeCursor::end);
+            buffer.giveBack();
+            workspace.finish();
+            writer.endShard();
+            return writer.shards();
+        }
+    }
 
-/** More than the least only where that spares costly requests. */
-private int readBudget(int inputs, int mostBytes) {
-long ample = Math.max(mostBytes / LEAST_SHARE_OF_READ_BYTES, 2L * inputs * store.distance().worthwhileReadBytes());
-return (int) Math.min(ample, mostBytes);
-}
+    /** More than the least only where that spares costly requests. */
+    private int readBudget(int inputs, int mostBytes) {
+        long ample = Math.max(
+                mostBytes / LEAST_SHARE_OF_READ_BYTES,
+                2L * inputs * store.distance().worthwhileReadBytes());
+        return (int) Math.min(ample, mostBytes);
+    }
 
     private static void moveWindows(Layout layout, List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
@@ -108,17 +131,20 @@ return (int) Math.min(ample, mostBytes);
         } while (!starts.isEmpty());
     }
 
-private List<MergeCursor> cursors(Layout layout, Cut from, @Nullable Cut to, List<Block> blocks, IntFunction<Input> open) {
-Allowance memory = new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
-return readEach(blocks.size(), number -> {
-Input input = open.apply(number);
-MergeCursor cursor = new MergeCursor(store, scheduler, input.shard(), input.renumbering(), from, to, blocks.get(number));
-if (layout == Layout.SORTED) {
-memory.take(cursor.memoryForKeys());
-}
-return cursor;
-});
-}
+    private List<MergeCursor> cursors(
+            Layout layout, Cut from, @Nullable Cut to, List<Block> blocks, IntFunction<Input> open) {
+        Allowance memory =
+                new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
+        return readEach(blocks.size(), number -> {
+            Input input = open.apply(number);
+            MergeCursor cursor =
+                    new MergeCursor(store, scheduler, input.shard(), input.renumbering(), from, to, blocks.get(number));
+            if (layout == Layout.SORTED) {
+                memory.take(cursor.memoryForKeys());
+            }
+            return cursor;
+        });
+    }
 
     /** The tasks of a merge start together, and would all ask the same few machines if they began with the same input. */
     private List<MergeCursor> readEach(int inputs, IntFunction<MergeCursor> read) {

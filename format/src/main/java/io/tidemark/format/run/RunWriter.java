@@ -4,7 +4,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -30,11 +29,11 @@ public final class RunWriter {
     }
 
     /** A writer like this one, that keeps the pieces of large backfills on a disk. */
-public RunWriter keepingOn(Scratch disk, long diskBytes) {
-return new RunWriter(store.inner(), scheduler, parquet, new PieceSpace(space.memoryBytes(), disk, diskBytes));
-}
+    public RunWriter keepingOn(Scratch disk, long diskBytes) {
+        return new RunWriter(store.inner(), scheduler, parquet, new PieceSpace(space.memoryBytes(), disk, diskBytes));
+    }
 
-/** A writer like this one, for another store and scheduler. */
+    /** A writer like this one, for another store and scheduler. */
     public RunWriter on(ObjectStore other, Scheduler itsScheduler, ParquetFiles itsFiles) {
         return new RunWriter(other, itsScheduler, itsFiles, space);
     }
@@ -51,8 +50,10 @@ return new RunWriter(store.inner(), scheduler, parquet, new PieceSpace(space.mem
         return sort.sort(index.layout(), keys, use, newLocation);
     }
 
-/** Its store, with the last pieces that it wrote. */
-public KeptPieces keptPieces() { return store; }
+    /** Its store, with the last pieces that it wrote. */
+    public KeptPieces keptPieces() {
+        return store;
+    }
 
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
     public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {

@@ -54,12 +54,14 @@ public final class ShardReader {
     }
 
     static ShardReader of(Clipping clipping, Layout layout) {
-Slice blocks = clipping.blocks();
-byte[] sealed = clipping.directory();
-return new ShardReader(blocks, Directory.parse(sealed, blocks.length() + sealed.length, blocks.location()), null).having(layout);
-}
+        Slice blocks = clipping.blocks();
+        byte[] sealed = clipping.directory();
+        return new ShardReader(
+                        blocks, Directory.parse(sealed, blocks.length() + sealed.length, blocks.location()), null)
+                .having(layout);
+    }
 
-private ShardReader having(Layout layout) {
+    private ShardReader having(Layout layout) {
         if (directory.layout() != layout) {
             throw new DamagedObjectException(slice.location(), "it does not have the layout " + layout);
         }
@@ -141,17 +143,17 @@ private ShardReader having(Layout layout) {
     /** As {@link #read}, into an array that others use too, from that offset on. */
     Chunk readInto(ObjectStore store, int from, int to, byte[] bytes, int start) {
         store.read(sliceOf(from, to), null, bytes, start);
-return chunkIn(from, to, bytes, start);
-}
+        return chunkIn(from, to, bytes, start);
+    }
 
-/** Checks blocks that were read into an array from that offset on. */
-Chunk chunkIn(int from, int to, byte[] bytes, int start) {
-return checked(new Chunk(bytes, directory.start(from) - start, from, to));
-}
+    /** Checks blocks that were read into an array from that offset on. */
+    Chunk chunkIn(int from, int to, byte[] bytes, int start) {
+        return checked(new Chunk(bytes, directory.start(from) - start, from, to));
+    }
 
-Slice sliceOf(int fromBlock, int toBlock) {
-return slice.slice(directory.start(fromBlock), bytesOf(fromBlock, toBlock));
-}
+    Slice sliceOf(int fromBlock, int toBlock) {
+        return slice.slice(directory.start(fromBlock), bytesOf(fromBlock, toBlock));
+    }
 
     /** As {@link #read}, through the store's cache if it has one. */
     Chunk readExcerpt(ObjectStore store, Scheduler scheduler, int from, int to) {

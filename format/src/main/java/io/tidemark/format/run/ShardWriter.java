@@ -20,7 +20,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private final RunLimits limits;
     private final List<Shard> shards = new ArrayList<>();
     private final RunUse use;
-private final boolean piece;
+    private final boolean piece;
     private @Nullable Open open;
 
     ShardWriter(
@@ -28,14 +28,15 @@ private final boolean piece;
             Scheduler scheduler,
             Supplier<String> newLocation,
             Layout layout,
-            RunLimits limits, RunUse use) {
+            RunLimits limits,
+            RunUse use) {
         this.store = store;
         this.scheduler = scheduler;
         this.newLocation = newLocation;
         this.layout = layout;
         this.limits = use == RunUse.PIECE_OF_MANY ? limits.forLargeBackfill() : limits;
-this.use = use;
-this.piece = use != RunUse.FINAL;
+        this.use = use;
+        this.piece = use != RunUse.FINAL;
     }
 
     /** An encoder whose blocks come here. */
@@ -55,10 +56,11 @@ this.piece = use != RunUse.FINAL;
         if (open == null) {
             String location = newLocation.get();
             WriteBehind.Sent sent = switch (use) {
-case FINAL -> WriteBehind.Sent.RECYCLE;
-case PIECE -> (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength);
-case PIECE_OF_MANY -> (offset, buffer, sentLength) -> store.keepOnDisk(location, offset, buffer, sentLength);
-};
+                case FINAL -> WriteBehind.Sent.RECYCLE;
+                case PIECE -> (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength);
+                case PIECE_OF_MANY ->
+                    (offset, buffer, sentLength) -> store.keepOnDisk(location, offset, buffer, sentLength);
+            };
             open = new Open(
                     location,
                     new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),

@@ -1,11 +1,11 @@
 package io.tidemark.format.run;
-import java.io.IOException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.RequestKind;
+import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -42,22 +42,29 @@ class KeptPiecesTest {
     }
 
     @Test
-void aFullDiskLeavesThePieceToTheStore() {
-MemoryStore store = new MemoryStore();
-store.put("piece", new byte[] {1, 2, 3});
-KeptPieces kept = new KeptPieces(store, new PieceSpace(0, bytes -> { throw new IOException("No space left on device"); }, 100));
-kept.keepOnDisk("piece", 0, new byte[] {1, 2, 3}, 3);
+    void aFullDiskLeavesThePieceToTheStore() {
+        MemoryStore store = new MemoryStore();
+        store.put("piece", new byte[] {1, 2, 3});
+        KeptPieces kept = new KeptPieces(
+                store,
+                new PieceSpace(
+                        0,
+                        bytes -> {
+                            throw new IOException("No space left on device");
+                        },
+                        100));
+        kept.keepOnDisk("piece", 0, new byte[] {1, 2, 3}, 3);
 
-assertThat(kept.has(new Slice("piece", 0, 3))).isFalse();
-assertThat(kept.read(new Slice("piece", 1, 2))).containsExactly(2, 3);
-}
+        assertThat(kept.has(new Slice("piece", 0, 3))).isFalse();
+        assertThat(kept.read(new Slice("piece", 1, 2))).containsExactly(2, 3);
+    }
 
-private static byte[] kept(KeptPieces kept, Slice slice) {
-byte[] bytes = new byte[(int) slice.length()];
-return kept.copy(slice, bytes, 0) ? bytes : new byte[0];
-}
+    private static byte[] kept(KeptPieces kept, Slice slice) {
+        byte[] bytes = new byte[(int) slice.length()];
+        return kept.copy(slice, bytes, 0) ? bytes : new byte[0];
+    }
 
-private static long bytesReadByMerge(Layout layout, long keptBytes) {
+    private static long bytesReadByMerge(Layout layout, long keptBytes) {
         Random random = new Random(5);
         try (RunFixture fixture = new RunFixture(layout, LIMITS, keptBytes)) {
             List<Run> pieces = Stream.generate(

@@ -57,10 +57,10 @@ final class RunFixture implements AutoCloseable {
     }
 
     Run index(List<List<byte[]>> newFiles, boolean piece) {
-return index(newFiles, piece ? RunUse.PIECE : RunUse.FINAL);
-}
+        return index(newFiles, piece ? RunUse.PIECE : RunUse.FINAL);
+    }
 
-Run index(List<List<byte[]>> newFiles, RunUse use) {
+    Run index(List<List<byte[]>> newFiles, RunUse use) {
         long[] ids =
                 LongStream.range(files.size(), files.size() + newFiles.size()).toArray();
         files.addAll(newFiles);
@@ -119,21 +119,21 @@ Run index(List<List<byte[]>> newFiles, RunUse use) {
     }
 
     /** As a large backfill does. */
-Run mergeClippings(List<Run> runs, int ranges) {
-ReadCache cache = new ReadCache(scheduler, 1 << 20);
-Clipper clipper = new Clipper(kept, scheduler, cache, layout, MergePlan.sources(runs));
-RunMerger merger = new RunMerger(kept, Prefetch.NONE, scheduler, cache, limits);
-List<Cut> cuts = MergePlan.cuts(layout, runs, ranges);
-List<Shard> shards = new ArrayList<>();
-for (int range = 0; range <= cuts.size(); range++) {
-Cut from = MergePlan.from(cuts, range);
-Cut to = MergePlan.to(cuts, range);
-shards.addAll(merger.merge(layout, from, to, clipper.clip(from, to), this::newLocation));
-}
-return Run.merged(runs, shards);
-}
+    Run mergeClippings(List<Run> runs, int ranges) {
+        ReadCache cache = new ReadCache(scheduler, 1 << 20);
+        Clipper clipper = new Clipper(kept, scheduler, cache, layout, MergePlan.sources(runs));
+        RunMerger merger = new RunMerger(kept, Prefetch.NONE, scheduler, cache, limits);
+        List<Cut> cuts = MergePlan.cuts(layout, runs, ranges);
+        List<Shard> shards = new ArrayList<>();
+        for (int range = 0; range <= cuts.size(); range++) {
+            Cut from = MergePlan.from(cuts, range);
+            Cut to = MergePlan.to(cuts, range);
+            shards.addAll(merger.merge(layout, from, to, clipper.clip(from, to), this::newLocation));
+        }
+        return Run.merged(runs, shards);
+    }
 
-RunReader coldReader() {
+    RunReader coldReader() {
         return new RunReader(store, scheduler, new ReadCache(scheduler, 1 << 20), limits);
     }
 

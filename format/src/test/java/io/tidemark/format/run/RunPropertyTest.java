@@ -49,20 +49,23 @@ class RunPropertyTest {
     }
 
     @ParameterizedTest
-@MethodSource("cases")
-void clippingsMergeAsWholeShardsDo(Layout layout, KeyShape shape, int seed) {
-Random random = new Random(new SplittableRandom(37L * seed + shape.name().hashCode()).nextLong());
-try (RunFixture fixture = new RunFixture(layout, tinyLimits(random), random.nextInt(2) * 20_000L)) {
-List<Run> pieces = new ArrayList<>();
-for (int i = random.nextInt(8); i >= 0; i--) {
-List<List<byte[]>> files = Stream.generate(() -> shape.keys(random, random.nextInt(400))).limit(random.nextInt(4)).toList();
-pieces.add(someDropped(random, fixture.index(files, RunUse.PIECE_OF_MANY)));
-}
-check(fixture, layout, shape, fixture.mergeClippings(pieces, 1 + random.nextInt(30)), random);
-}
-}
+    @MethodSource("cases")
+    void clippingsMergeAsWholeShardsDo(Layout layout, KeyShape shape, int seed) {
+        Random random =
+                new Random(new SplittableRandom(37L * seed + shape.name().hashCode()).nextLong());
+        try (RunFixture fixture = new RunFixture(layout, tinyLimits(random), random.nextInt(2) * 20_000L)) {
+            List<Run> pieces = new ArrayList<>();
+            for (int i = random.nextInt(8); i >= 0; i--) {
+                List<List<byte[]>> files = Stream.generate(() -> shape.keys(random, random.nextInt(400)))
+                        .limit(random.nextInt(4))
+                        .toList();
+                pieces.add(someDropped(random, fixture.index(files, RunUse.PIECE_OF_MANY)));
+            }
+            check(fixture, layout, shape, fixture.mergeClippings(pieces, 1 + random.nextInt(30)), random);
+        }
+    }
 
-/** Enough rows for the paths that only large sorts take. */
+    /** Enough rows for the paths that only large sorts take. */
     @ParameterizedTest
     @MethodSource("largeCases")
     void largeSortsAgreeToo(Layout layout, KeyShape shape) {
@@ -89,27 +92,30 @@ check(fixture, layout, shape, fixture.mergeClippings(pieces, 1 + random.nextInt(
     }
 
     /** Files that claim many rows and have no entries stand in for a table of that size. */
-@ParameterizedTest
-@EnumSource
-void ordinalsMayNeedMoreThan32Bits(Layout layout) {
-Random random = new Random(11);
-try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 24, 1 << 20, 64, 20, 0, 1 << 14))) {
-List<Run> inputs = new ArrayList<>();
-for (int i = 0; i < 6; i++) {
-inputs.add(fixture.index(List.of(KeyShape.FEW_VALUES.keys(random, 900), KeyShape.SKEWED.keys(random, 900)), true));
-long[] huge = fixture.index(List.of(List.of()), true).fileIds();
-inputs.add(new Run(huge, new int[] {Integer.MAX_VALUE}, List.of()));
-}
-Run wide = fixture.merge(inputs, 7);
-assertThat(wide.shards()).anyMatch(shard -> shard.last().ordinal() > 1L << 32);
-check(fixture, layout, KeyShape.SKEWED, wide, random);
+    @ParameterizedTest
+    @EnumSource
+    void ordinalsMayNeedMoreThan32Bits(Layout layout) {
+        Random random = new Random(11);
+        try (RunFixture fixture = new RunFixture(layout, new RunLimits(1 << 24, 1 << 20, 64, 20, 0, 1 << 14))) {
+            List<Run> inputs = new ArrayList<>();
+            for (int i = 0; i < 6; i++) {
+                inputs.add(fixture.index(
+                        List.of(KeyShape.FEW_VALUES.keys(random, 900), KeyShape.SKEWED.keys(random, 900)), true));
+                long[] huge = fixture.index(List.of(List.of()), true).fileIds();
+                inputs.add(new Run(huge, new int[] {Integer.MAX_VALUE}, List.of()));
+            }
+            Run wide = fixture.merge(inputs, 7);
+            assertThat(wide.shards()).anyMatch(shard -> shard.last().ordinal() > 1L << 32);
+            check(fixture, layout, KeyShape.SKEWED, wide, random);
 
-Run again = fixture.merge(List.of(wide.retaining(id -> id != 1 && id != 5), fixture.build(KeyShape.SKEWED.keys(random, 50))), 5);
-check(fixture, layout, KeyShape.SKEWED, again, random);
-}
-}
+            Run again = fixture.merge(
+                    List.of(wide.retaining(id -> id != 1 && id != 5), fixture.build(KeyShape.SKEWED.keys(random, 50))),
+                    5);
+            check(fixture, layout, KeyShape.SKEWED, again, random);
+        }
+    }
 
-static Stream<Arguments> largeCases() {
+    static Stream<Arguments> largeCases() {
         Stream<Arguments> hashed =
                 Stream.of(KeyShape.RANDOM_BYTES, KeyShape.FEW_VALUES).map(shape -> Arguments.of(Layout.HASH, shape));
         return Stream.concat(

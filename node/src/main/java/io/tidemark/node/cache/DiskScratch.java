@@ -1,9 +1,9 @@
 package io.tidemark.node.cache;
-import java.io.OutputStream;
 
 import io.tidemark.format.run.Scratch;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,7 +12,7 @@ import java.nio.file.Path;
 
 /** Keeps bytes in files that lose their names at once, so a crash leaves nothing behind. */
 public record DiskScratch(Path folder) implements Scratch {
-private static final int WRITE_BYTES = 128 << 10;
+    private static final int WRITE_BYTES = 128 << 10;
 
     private record OpenFile(FileChannel channel) implements Kept {
         @Override
@@ -43,17 +43,20 @@ private static final int WRITE_BYTES = 128 << 10;
         }
     }
 
-@Override public Kept keep(byte[] bytes) throws IOException {
-return keepCopy(bytes, bytes.length);
-}
+    @Override
+    public Kept keep(byte[] bytes) throws IOException {
+        return keepCopy(bytes, bytes.length);
+    }
 
-@Override
-public Kept keepCopy(byte[] bytes, int length) throws IOException {
+    @Override
+    public Kept keepCopy(byte[] bytes, int length) throws IOException {
         // Anyone may empty the node's folder at any time.
         Path file = Files.createTempFile(Files.createDirectories(folder), "tidemark-copy-", "");
         try (OutputStream out = Files.newOutputStream(file)) {
-// Each thread keeps a native buffer as large as its largest write.
-for (int at = 0; at < length; at += WRITE_BYTES) { out.write(bytes, at, Math.min(WRITE_BYTES, length - at)); }
+            // Each thread keeps a native buffer as large as its largest write.
+            for (int at = 0; at < length; at += WRITE_BYTES) {
+                out.write(bytes, at, Math.min(WRITE_BYTES, length - at));
+            }
             return new OpenFile(FileChannel.open(file));
         } finally {
             Files.deleteIfExists(file);

@@ -32,8 +32,10 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
     }
 
     OptionalLong find(String name, long notBefore) {
-// A first import asks for each of its files, and hashing their names takes a second.
-if (buckets.isEmpty()) { return OptionalLong.empty(); }
+        // A first import asks for each of its files, and hashing their names takes a second.
+        if (buckets.isEmpty()) {
+            return OptionalLong.empty();
+        }
         Digest digest = Digest.of(name);
         long[] bucket = buckets.getOrDefault(digest.bucket(), new long[0]);
         for (int i = 0; i < bucket.length; i += STRIDE) {

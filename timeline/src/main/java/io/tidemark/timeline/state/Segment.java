@@ -26,12 +26,21 @@ public record Segment(
      * Covers the files from one id up to another that were retained when it was sorted.
      *
      * @param partial it has one file, and only the first rows of that; a longer piece will replace it
-         * @param keeper the URL of the worker that made it, and may still have a copy
+     * @param keeper the URL of the worker that made it, and may still have a copy
      */
-    public record Piece(long fromId, long toId, Run run, boolean partial, @Nullable String keeper) {
-public Piece(long fromId, long toId, Run run) { this(fromId, toId, run, false); }
+    public record Piece(
+            long fromId,
+            long toId,
+            Run run,
+            boolean partial,
+            @Nullable String keeper) {
+        public Piece(long fromId, long toId, Run run) {
+            this(fromId, toId, run, false);
+        }
 
-public Piece(long fromId, long toId, Run run, boolean partial) { this(fromId, toId, run, partial, null); }
+        public Piece(long fromId, long toId, Run run, boolean partial) {
+            this(fromId, toId, run, partial, null);
+        }
 
         private boolean givesWayTo(Piece next) {
             return partial

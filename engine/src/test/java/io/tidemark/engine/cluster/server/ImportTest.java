@@ -1,14 +1,7 @@
 package io.tidemark.engine.cluster.server;
-import io.tidemark.store.wrapper.CountingStore;
-import java.util.function.Consumer;
-import io.tidemark.store.wrapper.RequestKind;
-import io.tidemark.store.ObjectInfo;
-import java.util.Optional;
-import java.util.stream.Stream;
-import io.tidemark.engine.cluster.worker.Worker;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
@@ -17,6 +10,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -24,17 +18,23 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.state.Retention;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -63,49 +63,69 @@ class ImportTest {
     }
 
     @Test
-void workersReadMostFootersOfALargeImportAndTheFilesKeepTheirOrder() {
-List<String> files = IntStream.range(0, 2000).mapToObj(this::writeFile).toList();
-CountingStore ofWorker = new CountingStore(store);
+    void workersReadMostFootersOfALargeImportAndTheFilesKeepTheirOrder() {
+        List<String> files = IntStream.range(0, 2000).mapToObj(this::writeFile).toList();
+        CountingStore ofWorker = new CountingStore(store);
 
-withWorker(ofWorker, server -> {
-server.execute("t", new Commit("import", List.of(), files, false));
+        withWorker(ofWorker, server -> {
+            server.execute("t", new Commit("import", List.of(), files, false));
 
-assertThat(server.table("t").retainedFiles().map(file -> file.source().location())).isEqualTo(files);
-assertThat(ofWorker.count(RequestKind.READ).requests()).isGreaterThan(files.size() / 4);
-});
-}
+            assertThat(server.table("t")
+                            .retainedFiles()
+                            .map(file -> file.source().location()))
+                    .isEqualTo(files);
+            assertThat(ofWorker.count(RequestKind.READ).requests()).isGreaterThan(files.size() / 4);
+        });
+    }
 
-@Test
-void theServerReadsTheFilesThatAWorkerCannotSeeAndNamesABadOne() {
-List<String> files = IntStream.range(0, 1100).mapToObj(this::writeFile).toList();
-store.put(FOLDER + "bad.parquet", new byte[100]);
-ObjectStore blind = new ForwardingStore(store) {
-@Override
-public Optional<ObjectInfo> stat(String location) { return Optional.empty(); }
-};
+    @Test
+    void theServerReadsTheFilesThatAWorkerCannotSeeAndNamesABadOne() {
+        List<String> files = IntStream.range(0, 1100).mapToObj(this::writeFile).toList();
+        store.put(FOLDER + "bad.parquet", new byte[100]);
+        ObjectStore blind = new ForwardingStore(store) {
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                return Optional.empty();
+            }
+        };
 
-withWorker(blind, server -> {
-List<String> withBad = Stream.concat(Stream.of(FOLDER + "bad.parquet"), files.stream()).toList();
-assertThatThrownBy(() -> server.execute("t", new Commit("first", List.of(), withBad, false))).hasMessageContaining("bad.parquet").hasMessageContaining("PAR1");
-server.execute("t", new Commit("second", List.of(), files, false));
+        withWorker(blind, server -> {
+            List<String> withBad = Stream.concat(Stream.of(FOLDER + "bad.parquet"), files.stream())
+                    .toList();
+            assertThatThrownBy(() -> server.execute("t", new Commit("first", List.of(), withBad, false)))
+                    .hasMessageContaining("bad.parquet")
+                    .hasMessageContaining("PAR1");
+            server.execute("t", new Commit("second", List.of(), files, false));
 
-assertThat(server.table("t").files().live().rows()).isEqualTo(files.size());
-});
-}
+            assertThat(server.table("t").files().live().rows()).isEqualTo(files.size());
+        });
+    }
 
-private void withWorker(ObjectStore itsStore, Consumer<Server> test) {
-try (SystemScheduler scheduler = new SystemScheduler();
-Server server = new Server(context(scheduler), "http://only", new ImportPolicy(List.of(URI.create(FOLDER)), List.of()));
-Worker worker = new Worker(new NodeContext(scheduler, itsStore, new ReadCache(scheduler, 1 << 24), (_, message, _) -> server.handle(message), new SimpleMeterRegistry(), Settings.DEFAULT), "worker", 4)) {
-server.start();
-server.createTable(new TableDefinition("t", SCHEMA, Retention.DEFAULT));
-worker.start();
-while (server.board().slots() == 0) { scheduler.sleep(Duration.ofMillis(10)); }
-test.accept(server);
-}
-}
+    private void withWorker(ObjectStore itsStore, Consumer<Server> test) {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Server server = new Server(
+                        context(scheduler), "http://only", new ImportPolicy(List.of(URI.create(FOLDER)), List.of()));
+                Worker worker = new Worker(
+                        new NodeContext(
+                                scheduler,
+                                itsStore,
+                                new ReadCache(scheduler, 1 << 24),
+                                (_, message, _) -> server.handle(message),
+                                new SimpleMeterRegistry(),
+                                Settings.DEFAULT),
+                        "worker",
+                        4)) {
+            server.start();
+            server.createTable(new TableDefinition("t", SCHEMA, Retention.DEFAULT));
+            worker.start();
+            while (server.board().slots() == 0) {
+                scheduler.sleep(Duration.ofMillis(10));
+            }
+            test.accept(server);
+        }
+    }
 
-private String writeFile(int number) {
+    private String writeFile(int number) {
         String location = FOLDER + number + ".parquet";
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
