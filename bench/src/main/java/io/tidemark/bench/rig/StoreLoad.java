@@ -63,7 +63,11 @@ public record StoreLoad(Dataset dataset, int files, Scheduler scheduler) {
         int file = scheduler.random().nextInt(Math.max(1, files - 1));
         ObjectStore store = dataset.place(file);
         switch (kind) {
-            case STAT -> store.stat(dataset.key(file)).orElseThrow(() -> new MissingObjectException(dataset.key(file)));
+            case STAT -> {
+                if (store.stat(dataset.key(file)).isEmpty()) {
+                    throw new MissingObjectException(dataset.key(file));
+                }
+            }
             case SMALL_READ, LARGE_READ -> store.read(new Slice(dataset.key(file), 0, buffer.length), null, buffer, 0);
             case WRITE -> {
                 String key = "store-load/" + scheduler.uniqueName();

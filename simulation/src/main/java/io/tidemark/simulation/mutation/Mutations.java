@@ -131,6 +131,11 @@ final class Mutations {
                             "retainedFiles(gap.fromId(), gap.toId())",
                             "retainedFiles(gap.fromId(), gap.toId()).filter(f -> !f.removed())")),
             new Mutation(
+                    "clip-wanted-ranges",
+                    "A backfill that resumes its merge clips the ranges that are left",
+                    "Clip the first ranges",
+                    new Edit("ClipPieces", "ranges.get(place)", "place")),
+            new Mutation(
                     "final-check",
                     "An index becomes ready only with zero debt",
                     "Ignore the debt",
