@@ -24,11 +24,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();
-    private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
-        Thread thread = new Thread(work, "tidemark-" + threadCount.incrementAndGet());
+    private final ExecutorService threads;
+
+    public SystemScheduler() {
+        this(() -> {});
+    }
+
+    /** @param prepareThread runs first on each new thread */
+    public SystemScheduler(Runnable prepareThread) {
+        threads = Executors.newCachedThreadPool(work -> {
+        Thread thread = new Thread(() -> { prepareThread.run(); work.run(); }, "tidemark-" + threadCount.incrementAndGet());
         thread.setDaemon(true);
         return thread;
     });
+    }
 
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
             1,

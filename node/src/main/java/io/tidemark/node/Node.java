@@ -64,9 +64,14 @@ public final class Node implements AutoCloseable {
 
     /** Returns when the node can answer. */
     public static Node start(NodeOptions options) {
+        return start(options, () -> {});
+    }
+
+    /** @param prepareTaskThread runs first on each thread of a worker's tasks */
+    static Node start(NodeOptions options, Runnable prepareTaskThread) {
         Node node = new Node();
         try {
-            node.assemble(options);
+            node.assemble(options, prepareTaskThread);
             return node;
         } catch (RuntimeException e) {
             node.close();
@@ -94,7 +99,7 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void assemble(NodeOptions options) {
+    private void assemble(NodeOptions options, Runnable prepareTaskThread) {
         Security security = options.security();
         SystemScheduler scheduler = new SystemScheduler();
         stops.push(scheduler::close);
@@ -133,7 +138,8 @@ public final class Node implements AutoCloseable {
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
         ImportPolicy imports = cluster.importPolicy(options.allowed());
-        ObjectStore store = remote ? counted : new NearStore(counted);
+        ObjectStore direct = remote ? counted : new NearStore(counted);
+        ObjectStore store = direct;
         if (remote && options.role.serves()) {
             store = new HedgedStore(counted, scheduler);
             if (options.dir != null && options.diskCacheBytes() > 0) {
@@ -180,12 +186,15 @@ public final class Node implements AutoCloseable {
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
+            SystemScheduler forTasks = new SystemScheduler(prepareTaskThread);
+            stops.push(forTasks::close);
+            // A thread passes its priority on to those it starts, so tasks keep off a server's hedged reads and disk cache.
             Worker worker = new Worker(
-                    context.reachableAt(url)
+                    context.with(scheduler, direct).reachableAt(url)
                             .copyingTo(options.indexCopies(scheduler))
                             .keepingPiecesOn(options.scratch(), options.keptPieceBytes()),
                     name,
-                    options.slots(remote));
+                    options.slots(remote), forTasks);
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();

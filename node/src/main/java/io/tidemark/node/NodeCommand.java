@@ -50,7 +50,7 @@ public final class NodeCommand implements Callable<Integer> {
             if (options.role.works() && options.slots(false) > 1) {
                 Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
             }
-            node = Node.start(options);
+            node = Node.start(options, LowPriority::forThisThread);
             if (node.needsServerWarmUp()) {
                 Thread.ofPlatform().name("warm-up").daemon().start(ServerWarmUp::run);
             }

@@ -176,10 +176,9 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public Place placeOf(String location) {
-        return remoteHostOf(holder(location))
-                .map(host -> ingestHosts.contains(host) ? Place.WITH_INGEST : Place.APART_FROM_INGEST)
-                .orElse(Place.THIS_MACHINE);
+    public Optional<String> sharedEndpointOf(String location) {
+        Optional<String> host = remoteHostOf(holder(location));
+        return host.isEmpty() ? Optional.of("") : host.filter(ingestHosts::contains);
     }
 
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */

@@ -50,8 +50,9 @@ public interface ObjectStore extends AutoCloseable {
         return Distance.FAR;
     }
 
-    default Place placeOf(String location) {
-        return Place.WITH_INGEST;
+    /** Names the location's machine, or on AWS its bucket, unless that holds neither the log nor uploads. */
+    default Optional<String> sharedEndpointOf(String location) {
+        return Optional.of("");
     }
 
     default StoreHealth health() {

@@ -79,7 +79,7 @@ class ClusterStoreTest extends StoreContract {
                 new ClusterStore(new StoreConfig(main, log, List.of(), uploads), Stores::openPlain, address -> {})) {
             return List.of("tables/t/work/x", "tables/t/uploads/x", "log/t/1", "s3://data/file", "file:///file")
                     .stream()
-                    .filter(location -> store.placeOf(location) == Place.APART_FROM_INGEST)
+                    .filter(location -> store.sharedEndpointOf(location).isEmpty())
                     .toList();
         }
     }

@@ -56,9 +56,11 @@ public record RiseScenario(
             trial.dropAndClean(INDEXES);
         }
         trial.drain(INDEXES);
+        Alternation.Comparison writes = alternation.compare(trial.ingest().writes());
+        trial.rig().console().say("%s", writes);
         List<IndexBuild.Result> quiet = quietBuilds(trial);
         Figures figures = new Figures(
-                alternation.compare(trial.ingest().writes()),
+                writes,
                 alternation.compare(trial.ingest().commitCalls()),
                 alternation.stolenPercent(),
                 summary(builds, quiet),

@@ -1,5 +1,8 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.settling.Settling;
+import java.time.Duration;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.follow.Follower;
@@ -13,6 +16,7 @@ import io.tidemark.timeline.log.Timeline;
 /** Everything that runs on a table's sequencer, and that commands act on. */
 public record Leadership(
         Term term,
+        WritesInFlight writes,
         ImportPolicy imports,
         KeptHashes hashes,
         KeptEntries entries,
@@ -21,8 +25,10 @@ public record Leadership(
         ReadPins readPins,
         Follower follower,
         AlterationGate alterations) {
+    private static final int ROUNDS_BEHIND = 3;
+
     public static Leadership begin(
-            Term term, Timeline timeline, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
+            Term term, Timeline timeline, WritesInFlight writes, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
@@ -32,8 +38,12 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
+        term.whenever(
+                "Making room for settling",
+                () -> Settling.roundsIn(term.state().tail(), term.settings()) >= ROUNDS_BEHIND,
+                Duration.ofSeconds(1),
+                () -> term.board().noteBehind(term.state().id()));
 
-        return new Leadership(
-                term, imports, hashes, entries, builds, jobs, new ReadPins(term), follower, new AlterationGate(term));
+        return new Leadership(term, writes, imports, hashes, entries, builds, jobs, new ReadPins(term), follower, new AlterationGate(term));
     }
 }

@@ -5,8 +5,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.pace.Write;
-import io.tidemark.engine.settling.Settling;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Schema;
@@ -36,9 +34,6 @@ public record Commit(
         boolean imports)
         implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
-    /** A bulk import is slow whatever a build does. */
-    private static final int MOST_PARTS_OF_A_USUAL_COMMIT = 32;
-
     /** Beside other commits, reading the keys of a large file may take a second. */
     private static final int MOST_LARGE_FILES = 64;
 
@@ -62,13 +57,17 @@ public record Commit(
 
     @Override
     public long run(Leadership leader) {
-        return leader.term().board().committing(parts.size(), () -> commit(leader));
+        leader.writes().commitBegins(parts.size());
+        try {
+            return commit(leader);
+        } finally {
+            leader.writes().commitEnds();
+        }
     }
 
     private long commit(Leadership leader) {
         Term term = leader.term();
         Following.refuseWrite(term.state());
-        long startNanos = term.scheduler().nanoTime();
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
         OptionalLong first = term.state().ledger().judge(idAlone);
         if (first.isPresent()) {
@@ -77,7 +76,6 @@ public record Commit(
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;
-        Duration writingTime;
         // A copy that has lost the race to another need not read on.
         try (var _ = term.scheduler()
                 .bound(() -> term.lifetime().alive()
@@ -85,7 +83,6 @@ public record Commit(
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             committed = loader.load();
-            writingTime = loader.writingTime();
         } catch (TidemarkException unusable) {
             TableState confirmed = term.confirmedState();
             // Another server can show a new column before its sequencer hears that the put has landed.
@@ -95,9 +92,8 @@ public record Commit(
             // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
             return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
         }
-        long instant;
         try {
-            instant = term.record(committed).instant();
+            return term.record(committed).instant();
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXPIRED) {
                 throw e;
@@ -109,21 +105,6 @@ public record Commit(
                     .orElseThrow(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
-        if (committed.parts().size() <= MOST_PARTS_OF_A_USUAL_COMMIT) {
-            term.board()
-                    .wrote(write(term, committed, writingTime, term.scheduler().since(startNanos)));
-        }
-        return instant;
-    }
-
-    private static Write write(Term term, Committed committed, Duration writing, Duration call) {
-        long bytes = committed.parts().stream()
-                .map(Part::data)
-                .filter(Objects::nonNull)
-                .mapToLong(ParquetSource::size)
-                .sum();
-        TableState state = term.state();
-        return new Write(state.id(), writing, call, bytes, Settling.roundsIn(state.tail(), term.settings()));
     }
 
     @Override

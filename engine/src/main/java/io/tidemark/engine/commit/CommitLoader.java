@@ -84,14 +84,6 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
-    /** Parts are written side by side. */
-    Duration writingTime() {
-        return tokens.stream()
-                .map(PartToken::writingTime)
-                .max(Duration::compareTo)
-                .orElse(Duration.ZERO);
-    }
-
     Committed load() {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());

@@ -68,7 +68,10 @@ final class ReadAhead extends Lookahead<Row> {
             if (read == null) {
                 return;
             }
-            running.addLast(scheduler.fork(read));
+            running.addLast(scheduler.fork(() -> {
+                scheduler.betweenSteps();
+                return read.get();
+            }));
         }
     }
 }

@@ -2,8 +2,6 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.pace.PacedStore;
-import io.tidemark.engine.pace.Throttle;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.state.Index;
@@ -20,13 +18,11 @@ public final class DuplicateReport {
 
     private final Term term;
     private final long indexId;
-    private final Throttle throttle;
     private @Nullable DuplicateSearch search;
 
     public DuplicateReport(Term term, long indexId) {
         this.term = term;
         this.indexId = indexId;
-        this.throttle = new Throttle(term.scheduler());
     }
 
     public boolean due() {
@@ -46,15 +42,11 @@ public final class DuplicateReport {
 
         DuplicateSearch running = search == null
                 ? new DuplicateSearch(
-                        term.node()
-                                .with(
-                                        term.scheduler(),
-                                        new PacedStore(term.node().store(), throttle)),
+                        term.node(),
                         state.index(indexId))
                 : search;
         search = running;
-        throttle.setRate(term.board().pace().quick());
-        try {
+        try (var _ = term.scheduler().bound(term.lifetime()::alive)) {
             running.step(state, BoardSurveyors.ifWorthwhile(term.node(), term.board(), term.lifetime(), state))
                     .ifPresent(this::record);
         } catch (DamagedObjectException damage) {

@@ -11,22 +11,18 @@ import java.util.regex.Pattern;
 /**
  * Names an uploaded part. It holds no location, so a forged one can name nothing but an upload of its table.
  *
- * <pre>token = "p2." tableId "." uploadName "." dataSize "-" sidecarSize ["." microseconds]</pre>
+ * <pre>token = "p2." tableId "." uploadName "." dataSize "-" sidecarSize</pre>
  *
  * <p>Writers of 0.1.0 make "p1." tokens, which lack the sidecar's size, and whose objects have no {@link Spread} tag.
+ * They end in a time, which is ignored.
  *
  * @param dataSize lets the footer be read alongside the sidecar, which then confirms it; 0 with no data file
  * @param sidecarSize tells what loading it takes; 0 in a "p1." token
- * @param writingTime about how long the part took to write, or zero. Background work yields when it rises.
  */
-public record PartToken(String tableId, UploadName name, long dataSize, long sidecarSize, Duration writingTime) {
+public record PartToken(String tableId, UploadName name, long dataSize, long sidecarSize) {
     private static final Pattern FORM = Pattern.compile(
-            "p[12]\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,9}))?(?:\\.([0-9]{1,12}))?");
+            "p[12]\\.([0-9A-Za-z_-]{1,128})\\.([^.]+)\\.(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,9}))?(?:\\.[0-9]{1,12})?");
     private static final int SHOWN_CHARACTERS = 120;
-
-    public PartToken(String tableId, UploadName name, long dataSize, long sidecarSize) {
-        this(tableId, name, dataSize, sidecarSize, Duration.ZERO);
-    }
 
     public static PartToken parse(String text) {
         Matcher fields = FORM.matcher(text);
@@ -40,12 +36,7 @@ public record PartToken(String tableId, UploadName name, long dataSize, long sid
                 fields.group(1),
                 name.get(),
                 Long.parseLong(fields.group(3)),
-                Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")),
-                Duration.of(Long.parseLong(Objects.requireNonNullElse(fields.group(5), "0")), ChronoUnit.MICROS));
-    }
-
-    PartToken writtenIn(Duration time) {
-        return new PartToken(tableId, name, dataSize, sidecarSize, time);
+                Long.parseLong(Objects.requireNonNullElse(fields.group(4), "0")));
     }
 
     String dataLocation() {
@@ -64,6 +55,6 @@ public record PartToken(String tableId, UploadName name, long dataSize, long sid
     @Override
     public String toString() {
         return (sidecarSize == 0 ? "p1." : "p2.") + tableId + "." + name + "." + dataSize
-                + (sidecarSize == 0 ? "" : "-" + sidecarSize) + "." + writingTime.toNanos() / 1000;
+                + (sidecarSize == 0 ? "" : "-" + sidecarSize);
     }
 }

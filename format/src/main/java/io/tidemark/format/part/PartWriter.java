@@ -7,7 +7,6 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Place;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -19,12 +18,6 @@ import java.util.concurrent.CompletableFuture;
 public final class PartWriter {
     /** Bounds the memory that a part's keys and entries take, in its writer and in the server that commits it. */
     public static final int MAX_ROWS = 1 << 23;
-
-    /**
-     * A writer on its store's machine most likely shares it with the workers, which slow its own work too. So that counts
-     * towards a part's time, but a slow source of rows must not drown out the store.
-     */
-    private static final Duration MOST_OWN_TIME = Duration.ofMillis(50);
 
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
     private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable) {}
@@ -62,7 +55,6 @@ public final class PartWriter {
             PartKind kind,
             Iterator<Object[]> rows,
             int earlierRows) {
-        long startNanos = scheduler.nanoTime();
         List<Column> columns = kind.columns(schema);
         Placement placement = new Placement(store, scheduler);
         CompletableFuture<UploadName> name = table.thenApply(placement::choose);
@@ -94,14 +86,10 @@ public final class PartWriter {
                     Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
             Optional<byte[]> movable = upload.movable();
             encoded.complete(new Encoded(data, movable));
-            Duration fileTime = file == null || movable.isPresent() ? Duration.ZERO : timed(upload::finish);
-            PartToken token = scheduler.await(stored);
-            Duration storing = Collections.max(List.of(fileTime, token.writingTime()));
-            Duration most = store.placeOf(token.sidecarLocation()) == Place.THIS_MACHINE
-                    ? storing.plus(MOST_OWN_TIME)
-                    : storing;
-            return token.writtenIn(Collections.min(List.of(scheduler.since(startNanos), most)))
-                    .toString();
+            if (file != null && movable.isEmpty()) {
+                upload.finish();
+            }
+            return scheduler.await(stored).toString();
         } finally {
             // Frees the other thread if encoding failed.
             encoded.cancel(false);
@@ -116,18 +104,11 @@ public final class PartWriter {
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {
-            return token.writtenIn(timed(() -> store.put(token.sidecarLocation(), sidecar)));
+            store.put(token.sidecarLocation(), sidecar);
+            return token;
         }
-        long startNanos = scheduler.nanoTime();
         return new Placement(store, scheduler)
-                .put(table, token, file.movable().get(), sidecar)
-                .writtenIn(scheduler.since(startNanos));
-    }
-
-    private Duration timed(Runnable request) {
-        long startNanos = scheduler.nanoTime();
-        request.run();
-        return scheduler.since(startNanos);
+                .put(table, token, file.movable().get(), sidecar);
     }
 
     private static int countRow(int earlierRows) {

@@ -20,7 +20,6 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Place;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.lang.reflect.InvocationHandler;
@@ -104,37 +103,6 @@ class PartTest {
 
         assertThatThrownBy(() -> writer.write(TABLE, PartKind.ROWS, rows))
                 .hasMessageContainingAll("postcode", "half of a surrogate pair");
-    }
-
-    @Test
-    void aWritersOwnTimeCountsOnlyBesideItsStoreAndOnlySoFar() {
-        assertThat(writingTime(true, 20)).isEqualTo(Duration.ofMillis(20));
-        assertThat(writingTime(true, 9000)).isEqualTo(Duration.ofMillis(50));
-        assertThat(writingTime(false, 20)).isZero();
-    }
-
-    /** Time passes only while the one row is made. */
-    private Duration writingTime(boolean storeIsHere, long millisForRow) {
-        AtomicLong nanos = new AtomicLong();
-        Scheduler clock = (Scheduler) Proxy.newProxyInstance(
-                Scheduler.class.getClassLoader(),
-                new Class<?>[] {Scheduler.class},
-                (self, method, arguments) -> method.getName().equals("nanoTime")
-                        ? (Object) nanos.get()
-                        : method.isDefault()
-                                ? InvocationHandler.invokeDefault(self, method, arguments)
-                                : method.invoke(scheduler, arguments));
-        ObjectStore placed = new ForwardingStore(store) {
-            @Override
-            public Place placeOf(String location) {
-                return storeIsHere ? Place.THIS_MACHINE : Place.WITH_INGEST;
-            }
-        };
-        Iterator<Object[]> rows = LongStream.of(millisForRow * 1_000_000)
-                .mapToObj(rowNanos -> new Object[] {"P", nanos.addAndGet(rowNanos)})
-                .iterator();
-        return PartToken.parse(new PartWriter(placed, clock).write(TABLE, PartKind.ROWS, rows))
-                .writingTime();
     }
 
     @Test

@@ -59,7 +59,7 @@ record WriteRoutes(
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
 
         if (server.sequences(Paths.table(exchange))) {
-            server.board().partBegins();
+            server.writes().partBegins();
         }
         return new PartUpload(exchange).write(context, spool, table, kind);
     }

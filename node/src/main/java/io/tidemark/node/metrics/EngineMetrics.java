@@ -50,12 +50,8 @@ final class EngineMetrics {
         Gauge.builder("tidemark.workers", () -> board.workers().size()).register(registry);
         Gauge.builder("tidemark.workers.set.aside", () -> board.setAside().size())
                 .register(registry);
-        Gauge.builder("tidemark.build.share", board::buildShare).register(registry);
         for (Lane lane : Lane.values()) {
             Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
-            Gauge.builder("tidemark.tasks.pace", () -> board.pace().of(lane))
-                    .tags(tags)
-                    .register(registry);
             Gauge.builder("tidemark.tasks.queued", () -> board.queued(lane))
                     .tags(tags)
                     .register(registry);

@@ -4,7 +4,6 @@ import io.tidemark.store.Distance;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
-import io.tidemark.store.Place;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.store.health.StoreHealth;
@@ -122,8 +121,8 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public Place placeOf(String location) {
-        return inner.placeOf(location);
+    public Optional<String> sharedEndpointOf(String location) {
+        return inner.sharedEndpointOf(location);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import io.tidemark.engine.pace.Pace;
-import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,10 +30,8 @@ final class Seat {
 
     long heardNanos;
     long restUntilNanos;
-    Pace toldPace = Pace.UNLIMITED;
-    long toldToStandUntilNanos;
-    Map<Lane, StoreUse> uses = Map.of();
-
+    /** Writes read it without the board. */
+    volatile long toldToStandUntilNanos;
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
@@ -56,35 +52,6 @@ final class Seat {
         return leases.values().stream()
                 .filter(lease -> lease.ticket().group.lane != Lane.QUICK)
                 .count();
-    }
-
-    /** The time for which the pace held a task since the last poll does not count towards its being slow. */
-    void excuse(long nowNanos) {
-        for (Lease lease : leases.values()) {
-            long nanos = Math.min(nowNanos - heardNanos, nowNanos - lease.startNanos());
-            StoreUse use = uses.get(lease.ticket().group.lane);
-            lease.ticket().waitedSinceNanos += use == null ? 0 : (long) (nanos * use.heldShare());
-        }
-    }
-
-    int tasksOnlyApart(Lane lane) {
-        StoreUse use = uses.get(lane);
-        return use == null || !use.onlyApart()
-                ? 0
-                : (int) leases.values().stream()
-                        .filter(lease -> lease.ticket().group.lane == lane)
-                        .count();
-    }
-
-    boolean needsTelling(Pace pace) {
-        return leases.values().stream().anyMatch(lease -> pace.differsNotably(toldPace, lease.ticket().group.lane));
-    }
-
-    /** Whether its tasks may use a store, or a machine, that commits use too. */
-    boolean mayDelayWrites() {
-        return leases.values().stream()
-                .map(lease -> uses.get(lease.ticket().group.lane))
-                .anyMatch(use -> use == null || !use.onlyApart());
     }
 
     boolean needsTelling(Duration standstill, long nowNanos) {

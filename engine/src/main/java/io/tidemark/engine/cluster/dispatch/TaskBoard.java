@@ -1,14 +1,12 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import io.tidemark.engine.cluster.dispatch.Shares.Spread;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
-import io.tidemark.engine.pace.Governor;
-import io.tidemark.engine.pace.Pace;
-import io.tidemark.engine.pace.Write;
-import io.tidemark.engine.pace.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
@@ -39,44 +37,25 @@ public final class TaskBoard {
     private static final Logger LOG = LoggerFactory.getLogger(TaskBoard.class);
     private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
-
     private static final Result WORKER_GONE =
             Result.of(new Failure(ErrorCode.UNAVAILABLE, "The task's worker has left, or is set aside", null));
 
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MAX_COPIES = 3;
 
-    /** The others hear of a new pace within a second anyway. */
-    private static final int MOST_TOLD_AT_ONCE = 64;
-
     /** Each takes two messages for each write. */
     private static final int MOST_WORKERS_THAT_STAND_STILL = 16;
 
-    /**
-     * A worker's slots share its cores and its network, so a build's last tasks end sooner when spread evenly. Those that
-     * the emptier workers have not taken by the next review go to any.
-     */
-    private enum Share {
-        FAIR,
-        ANY
-    }
-
     private final Scheduler scheduler;
-    private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
+    private final Shares shares;
     private final Map<String, Seat> seats = new LinkedHashMap<>();
-    private final Governor governor;
     private final WritesInFlight writes;
-    private int slots;
-    private long reservedUntilNanos;
-    private int usefulUpkeepTasks = Integer.MAX_VALUE;
     private long nextLeaseId;
 
-    public TaskBoard(Scheduler scheduler, boolean storeIsFolder) {
+    public TaskBoard(Scheduler scheduler, WritesInFlight writes) {
         this.scheduler = scheduler;
-        this.reservedUntilNanos = scheduler.nanoTime();
-        this.governor = new Governor(storeIsFolder, scheduler.nanoTime());
-        this.writes = new WritesInFlight(scheduler.nanoTime());
+        this.shares = new Shares(scheduler);
+        this.writes = writes;
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
     }
@@ -97,11 +76,11 @@ public final class TaskBoard {
         Ticket ticket = new Ticket(tableId, group, task, worker != null);
         group.submitted++;
         if (worker == null) {
-            queue(group.lane).add(ticket, group.brief);
-            dispatch(Share.FAIR);
+            shares.queue(group.lane).add(ticket, group.brief);
+            dispatch(Spread.EVEN);
         } else if (seats.get(worker) instanceof Seat seat && !seat.standing.isAside(scheduler.nanoTime())) {
             seat.reserved.add(ticket);
-            fill(seat, Share.FAIR);
+            fill(seat, Spread.EVEN);
         } else {
             ticket.result.complete(WORKER_GONE);
         }
@@ -116,36 +95,35 @@ public final class TaskBoard {
     public Message.Assignments poll(Message.Poll poll) {
         CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
         Seat seat;
+        boolean standsStill;
+        boolean busy;
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), pace(), 0);
+                return new Message.Assignments(List.of(), false, 0);
             }
             seat.sequence = poll.sequence();
-            slots += poll.slots() - seat.slots;
+            shares.slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
-            seat.uses = poll.uses();
-            seat.excuse(scheduler.nanoTime());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
-            poll.uses().forEach((lane, use) -> governor.used(lane, use, scheduler.nanoTime()));
             // A lease that the worker doesn't list was in a reply that got lost.
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))
                     .toList()
                     .forEach(id -> giveUp(seat, id).attempts.lost(seat, scheduler.nanoTime()));
-            fill(seat, Share.FAIR);
-            announceStandstill(seat);
+            fill(seat, Spread.EVEN);
+            standsStill = poll.besideServer() && seats.size() <= MOST_WORKERS_THAT_STAND_STILL;
+            busy = !seat.leases.isEmpty();
         }
-        scheduler.awaitDone(reply, POLL_WAIT);
-        Pace pace;
-        long standstillNanos;
+        awaitNews(seat, reply, standsStill && busy);
+        boolean limited;
+        long standstillNanos = standsStill ? writes.standstill().toNanos() : 0;
         synchronized (this) {
             reply.complete(Map.of());
-            pace = pace();
-            seat.toldPace = pace;
-            standstillNanos = standstill(seat).toNanos();
+            // No limit may let a tail grow for good.
+            limited = writes.commitsFlow() && !shares.anyIsBehind();
             seat.toldToStandUntilNanos = scheduler.nanoTime() + standstillNanos;
         }
         return new Message.Assignments(
@@ -153,8 +131,24 @@ public final class TaskBoard {
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
                         .toList(),
-                pace,
+                limited,
                 standstillNanos);
+    }
+
+    /** A write only wakes the poll, so it never waits for this board. */
+    private void awaitNews(Seat seat, CompletableFuture<?> tasks, boolean alsoOfWrites) {
+        if (!alsoOfWrites) {
+            scheduler.awaitDone(tasks, POLL_WAIT);
+            return;
+        }
+        CompletableFuture<Boolean> stop = new CompletableFuture<>();
+        try (var _ = writes.changes().watch(() -> {
+            if (seat.needsTelling(writes.standstill(), scheduler.nanoTime())) {
+                stop.complete(true);
+            }
+        })) {
+            scheduler.awaitDone(CompletableFuture.anyOf(tasks, stop), POLL_WAIT);
+        }
     }
 
     public void report(Message.Report report) {
@@ -180,7 +174,7 @@ public final class TaskBoard {
                 if (verdict.isEmpty()) {
                     seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
                     giveUp(seat, report.task());
-                    dispatch(Share.ANY);
+                    dispatch(Spread.ANY);
                     return;
                 }
                 result = Result.of(verdict.get());
@@ -188,7 +182,7 @@ public final class TaskBoard {
             nanos = now - lease.startNanos();
             ticket.group.finished(nanos);
             release(seat, report.task());
-            fill(seat, Share.FAIR);
+            fill(seat, Spread.EVEN);
         }
         LOG.debug(
                 "{} took {} ms on {}{}",
@@ -222,23 +216,16 @@ public final class TaskBoard {
                         && !ticket.queued
                         && !ticket.bound
                         && seats.size() > 1
-                        && ticket.group.slow(now - ticket.waitedSinceNanos)) {
-                    queue(ticket.group.lane).add(ticket, false);
+                        && ticket.group.slow(now - ticket.startedNanos)) {
+                    shares.queue(ticket.group.lane).add(ticket, false);
                 }
             }
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
-        slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
-
-        if (queued(Lane.BUILD) > 0) {
-            reservedUntilNanos = now + RESERVATION_NANOS;
-        }
-        governor.setInGaps(worksInGaps(now));
-        governor.onlyApart(tasksOnlyApart(Lane.UPKEEP), tasksOnlyApart(Lane.BUILD));
-        usefulUpkeepTasks = governor.usefulUpkeepTasks(running(Lane.UPKEEP), now);
-        dispatch(Share.FAIR);
-        dispatch(Share.ANY);
-        announcePace();
+        shares.slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
+        shares.review();
+        dispatch(Spread.EVEN);
+        dispatch(Spread.ANY);
     }
 
     /** Those that are polling, and not {@linkplain #setAside set aside}. */
@@ -266,105 +253,25 @@ public final class TaskBoard {
     }
 
     public synchronized int slots() {
-        return slots;
+        return shares.slots;
     }
 
-    /** Tasks stand still until the part is committed. */
-    public synchronized void partBegins() {
-        writes.begin(scheduler.nanoTime());
-        announceStandstill();
-    }
-
-    /** Tasks stand still during the call. */
-    public <T> T committing(int parts, Supplier<T> call) {
-        synchronized (this) {
-            writes.end(parts, scheduler.nanoTime());
-            writes.begin(scheduler.nanoTime());
-            announceStandstill();
-        }
-        try {
-            return call.get();
-        } finally {
-            synchronized (this) {
-                scheduler.noteCommit();
-                writes.end(1, scheduler.nanoTime());
-                announceStandstill();
-            }
-        }
-    }
-
-    /** Tasks yield when writes take longer than usual. */
-    public synchronized void wrote(Write write) {
-        governor.wrote(write, slots, scheduler.nanoTime());
-    }
-
-    public synchronized Pace pace() {
-        return governor.pace(scheduler.nanoTime());
-    }
-
-    /** The share of the time for which builds are not held back. */
-    public synchronized double buildShare() {
-        return governor.buildShare(scheduler.nanoTime());
+    /** For the next seconds, upkeep gets most of the slots that this table's builds would have. */
+    public synchronized void noteBehind(String tableId) {
+        shares.noteBehind(tableId);
     }
 
     public synchronized int queued(Lane lane) {
-        return queue(lane).waiting();
+        return shares.queue(lane).waiting();
     }
 
     public synchronized int running(Lane lane) {
-        return queue(lane).running();
-    }
-
-    private LaneQueue queue(Lane lane) {
-        return queues.computeIfAbsent(lane, _ -> new LaneQueue());
-    }
-
-    private void count(Ticket ticket, int change) {
-        queue(ticket.group.lane).count(ticket, change);
-        governor.running(running(Lane.UPKEEP), running(Lane.BUILD), scheduler.nanoTime());
-    }
-
-    private int tasksOnlyApart(Lane lane) {
-        return seats.values().stream()
-                .mapToInt(seat -> seat.tasksOnlyApart(lane))
-                .sum();
-    }
-
-    /** Ends polls early, since their replies carry the pace. */
-    private void announcePace() {
-        Pace pace = pace();
-        seats.values().stream()
-                .filter(seat -> seat.needsTelling(pace))
-                .map(seat -> seat.waitingPoll)
-                .filter(poll -> poll != null && !poll.isDone())
-                .limit(MOST_TOLD_AT_ONCE)
-                .forEach(poll -> poll.complete(Map.of()));
-    }
-
-    private Duration standstill(Seat seat) {
-        long now = scheduler.nanoTime();
-        return worksInGaps(now) && seat.mayDelayWrites() ? writes.standstill(now) : Duration.ZERO;
-    }
-
-    private boolean worksInGaps(long now) {
-        return seats.size() <= MOST_WORKERS_THAT_STAND_STILL && writes.leaveGaps(now) && !governor.upkeepIsBehind(now);
-    }
-
-    private void announceStandstill() {
-        if (worksInGaps(scheduler.nanoTime())) {
-            seats.values().forEach(this::announceStandstill);
-        }
-    }
-
-    private void announceStandstill(Seat seat) {
-        if (seat.waitingPoll != null && seat.needsTelling(standstill(seat), scheduler.nanoTime())) {
-            seat.waitingPoll.complete(Map.of());
-        }
+        return shares.queue(lane).running();
     }
 
     private Ticket release(Seat seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
-        count(ticket, -1);
+        shares.queue(ticket.group.lane).count(ticket, -1);
         return ticket;
     }
 
@@ -373,31 +280,31 @@ public final class TaskBoard {
         if (ticket.bound) {
             seat.reserved.addFirst(ticket);
         } else if (ticket.running == 0 && !ticket.queued) {
-            queue(ticket.group.lane).add(ticket, true);
+            shares.queue(ticket.group.lane).add(ticket, true);
         }
         return ticket;
     }
 
     /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
-    private void dispatch(Share share) {
+    private void dispatch(Spread spread) {
         for (Seat seat : seats.values()) {
-            if (queues.values().stream().allMatch(queue -> queue.waiting() == 0)) {
+            if (shares.nothingWaits()) {
                 return;
             }
-            fill(seat, share);
+            fill(seat, spread);
         }
     }
 
-    private void fill(Seat seat, Share share) {
+    private void fill(Seat seat, Spread spread) {
         long now = scheduler.nanoTime();
         CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
         if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
             return;
         }
         Map<Long, Ticket> given = new LinkedHashMap<>();
-        for (Ticket ticket = next(seat, share); ticket != null; ticket = next(seat, share)) {
-            ticket.waitedSinceNanos = now;
-            count(ticket, 1);
+        for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
+            ticket.startedNanos = now;
+            shares.queue(ticket.group.lane).count(ticket, 1);
             seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);
         }
@@ -406,55 +313,10 @@ public final class TaskBoard {
         }
     }
 
-    /** A build's queue runs dry between sorting and merging, and long tasks that took its slots then would stall it. */
-    private int allowedTasks(Lane lane) {
-        // Upkeep's queue runs dry too, between steps and after a takeover, and a paced build would keep its slots.
-        if (lane == Lane.BUILD && governor.upkeepIsBehind(scheduler.nanoTime())) {
-            return Math.ceilDiv(slots * (10 - upkeepTenths()), 10);
-        }
-        if (lane != Lane.UPKEEP) {
-            return Integer.MAX_VALUE;
-        }
-        return scheduler.nanoTime() - reservedUntilNanos < 0
-                ? Math.min(usefulUpkeepTasks, Math.ceilDiv(slots * upkeepTenths(), 10))
-                : usefulUpkeepTasks;
-    }
 
-    /** Upkeep's share of the slots. A build that waits for its pace gains nothing from more, and none may let the tail grow. */
-    private int upkeepTenths() {
-        long now = scheduler.nanoTime();
-        return governor.upkeepIsBehind(now) ? 8 : governor.limits(Lane.BUILD, now) ? 5 : 2;
-    }
-
-    private boolean hasItsShare(Seat seat) {
-        long tasks = running(Lane.BUILD) + running(Lane.UPKEEP) + queued(Lane.BUILD);
-        return seat.busySlots() * slots >= tasks * seat.slots;
-    }
-
-    private @Nullable Ticket next(Seat seat, Share share) {
-        if (seat.takeReserved() instanceof Ticket reserved) {
-            return reserved;
-        }
-        boolean upkeepIsOwed =
-                running(Lane.UPKEEP) * 10 < (running(Lane.UPKEEP) + running(Lane.BUILD)) * upkeepTenths();
-        for (Lane lane : upkeepIsOwed
-                ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
-                : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
-            if (queued(lane) == 0 || running(lane) >= allowedTasks(lane) || !seat.hasRoom(lane)) {
-                continue;
-            }
-            if (lane == Lane.BUILD && share == Share.FAIR && hasItsShare(seat)) {
-                continue;
-            }
-            Ticket ticket = queue(lane)
-                    .take(
-                            _ -> true,
-                            next -> !seat.runs(next)
-                                    && next.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
-            if (ticket != null) {
-                return ticket;
-            }
-        }
-        return null;
+    private @Nullable Ticket next(Seat seat, Spread spread) {
+        return seat.takeReserved() instanceof Ticket reserved
+                ? reserved
+                : shares.next(seat, spread, ticket -> !seat.runs(ticket) && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }
 }

@@ -14,8 +14,8 @@ final class Ticket {
     final Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
     int running;
-    /** The start of its last copy, put off by the time for which the pace has held it. */
-    long waitedSinceNanos;
+    /** Of its last copy. */
+    long startedNanos;
 
     final Attempts attempts = new Attempts();
     boolean queued;

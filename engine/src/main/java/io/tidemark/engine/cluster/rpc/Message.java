@@ -3,8 +3,6 @@ package io.tidemark.engine.cluster.rpc;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.pace.Pace;
-import io.tidemark.engine.pace.StoreUse;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.timeline.log.Smile;
@@ -49,7 +47,7 @@ public sealed interface Message {
      * @param sequence exposes a poll that was overtaken by a later one
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
-     * @param uses for the lanes of those tasks
+     * @param besideServer whether it is on the server's machine
      * @param url where other workers can ask it for its pieces, if they can
      */
     record Poll(
@@ -57,13 +55,13 @@ public sealed interface Message {
             long sequence,
             int slots,
             Set<Long> running,
-            Map<Lane, StoreUse> uses,
+            boolean besideServer,
             @Nullable String url) implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
 
     /** @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise */
-    record Assignments(List<Assignment> tasks, Pace pace, long standstillNanos) {}
+    record Assignments(List<Assignment> tasks, boolean limitRequests, long standstillNanos) {}
 
     record Assignment(long id, Lane lane, byte[] task) {}
 

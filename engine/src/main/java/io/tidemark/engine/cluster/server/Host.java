@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -17,6 +18,7 @@ record Host(
 
         KeptHashes hashes,
         KeptEntries entries,
+        WritesInFlight writes,
         TaskBoard board,
         Lifetime lifetime,
         Candidacy candidacy,

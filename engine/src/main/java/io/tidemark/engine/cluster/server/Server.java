@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -48,13 +49,15 @@ public final class Server implements AutoCloseable {
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership) {
+        WritesInFlight writes = new WritesInFlight(node.scheduler());
         this.host = new Host(
                 node,
                 url,
                 imports,
                 new KeptHashes(),
                 new KeptEntries(),
-                new TaskBoard(node.scheduler(), node.store().distance().near()),
+                writes,
+                new TaskBoard(node.scheduler(), writes),
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
@@ -138,7 +141,7 @@ public final class Server implements AutoCloseable {
                 || table.succession().leadership().isEmpty()) {
             return table(name);
         }
-        host.board().partBegins();
+        host.writes().partBegins();
         return known;
     }
 
@@ -229,6 +232,10 @@ public final class Server implements AutoCloseable {
     /** Why this server has stood down, if it has. */
     public Optional<String> unfitness() {
         return host.candidacy().unfitness();
+    }
+
+    public WritesInFlight writes() {
+        return host.writes();
     }
 
     public TaskBoard board() {

@@ -187,6 +187,7 @@ final class Succession {
         leadership = Leadership.begin(
                 new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
                 timeline,
+                host.writes(),
                 host.imports(),
                 host.hashes(),
                 host.entries());

@@ -1,106 +1,56 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.micrometer.core.instrument.Gauge;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.pace.LaneStore;
-import io.tidemark.engine.pace.Pace;
-import io.tidemark.engine.pace.Stagger;
-import io.tidemark.engine.pace.Standstill;
-import io.tidemark.engine.pace.StoreUse;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.isolation.LimitedStore;
+import io.tidemark.engine.isolation.Standstill;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
-/** A worker's store traffic, lane by lane, at the pace that the servers of its running tasks have set. */
+/** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
 final class Lanes {
-    private record Running(String server, Lane lane) {}
-
-    private final Map<Lane, LaneStore> stores = new EnumMap<>(Lane.class);
-    private final Map<Lane, NodeContext> contexts = new EnumMap<>(Lane.class);
-    private final Map<String, Pace> paces = new HashMap<>();
-    private final List<Running> running = new ArrayList<>();
-    /** Upkeep has short tasks, which must not wait for a long one. */
-    private final Stagger builds;
+    private static final long FLOW_MEMORY_NANOS = TaskBoard.POLL_WAIT.multipliedBy(3).dividedBy(2).toNanos();
 
     private final Standstill standstill;
+    private final NodeContext quick;
+    private final NodeContext upkeep;
+    private final NodeContext build;
+    private volatile long commitsFlowUntilNanos;
 
-    Lanes(NodeContext node) {
-        standstill = new Standstill(node.scheduler());
-        for (Lane lane : Lane.values()) {
-            LaneStore store = new LaneStore(node.store(), standstill);
-            stores.put(lane, store);
-            contexts.put(lane, node.with(standstill, store));
+    Lanes(NodeContext node, Scheduler forTasks) {
+        standstill = new Standstill(forTasks);
+        commitsFlowUntilNanos = standstill.nanoTime();
+        // Quick tasks have limits of their own, so they never wait behind a long task's requests.
+        quick = node.with(standstill, new LimitedStore(node.store(), standstill, this::commitsFlow));
+        LimitedStore ofSlots = new LimitedStore(node.store(), standstill, this::commitsFlow);
+        upkeep = node.with(standstill, ofSlots);
+        build = node.with(standstill, ofSlots);
+        Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
+    }
+
+    Scheduler scheduler() {
+        return standstill;
+    }
+
+    void heed(String server, Message.Assignments reply) {
+        standstill.set(server, Duration.ofNanos(reply.standstillNanos()));
+        if (reply.limitRequests()) {
+            commitsFlowUntilNanos = standstill.nanoTime() + FLOW_MEMORY_NANOS;
         }
-        LaneStore ofBuilds = Objects.requireNonNull(stores.get(Lane.BUILD));
-        builds = new Stagger(node.scheduler(), () -> {
-            StoreUse use = ofBuilds.use();
-            // Most tasks then need none of the rate that a few wait for.
-            return use.apart() ? 0 : use.heldShare();
-        });
-    }
-
-    void standStill(String server, Duration length) {
-        standstill.set(server, length);
-    }
-
-    synchronized void setPace(String server, Pace pace) {
-        paces.put(server, pace);
-        setRates();
-    }
-
-    /** For the lanes in which that server has tasks here. */
-    synchronized Map<Lane, StoreUse> uses(String server) {
-        Map<Lane, StoreUse> uses = new EnumMap<>(Lane.class);
-        stores.forEach((lane, store) -> {
-            if (running.contains(new Running(server, lane))) {
-                uses.put(lane, store.use());
-            }
-        });
-        return uses;
     }
 
     NodeContext contextOf(Lane lane) {
-        return Objects.requireNonNull(contexts.get(lane));
+        return switch (lane) {
+            case QUICK -> quick;
+            case UPKEEP -> upkeep;
+            case BUILD -> build;
+        };
     }
 
-    <R> R run(String server, Lane lane, Function<NodeContext, R> work) {
-        Running task = new Running(server, lane);
-        synchronized (this) {
-            running.add(task);
-            setRates();
-        }
-        try {
-            Supplier<R> paced = () -> work.apply(contextOf(lane));
-            return lane == Lane.BUILD ? builds.run(paced) : paced.get();
-        } finally {
-            synchronized (this) {
-                running.remove(task);
-                setRates();
-            }
-        }
-    }
-
-    /** The strictest server decides for all of a lane's tasks. A lane with none keeps its rate, and so its debt. */
-    private void setRates() {
-        stores.forEach((lane, store) -> {
-            List<Pace> ofTasks = running.stream()
-                    .filter(task -> task.lane() == lane)
-                    .map(task -> paces.getOrDefault(task.server(), Pace.UNLIMITED))
-                    .toList();
-            if (!ofTasks.isEmpty()) {
-                store.setRates(total(ofTasks, pace -> pace.of(lane)), total(ofTasks, pace -> pace.apartOf(lane)));
-            }
-        });
-    }
-
-    private static double total(List<Pace> ofTasks, ToDoubleFunction<Pace> rate) {
-        return ofTasks.stream().mapToDouble(rate).min().orElseThrow() * ofTasks.size();
+    private boolean commitsFlow() {
+        return commitsFlowUntilNanos - standstill.nanoTime() > 0;
     }
 }

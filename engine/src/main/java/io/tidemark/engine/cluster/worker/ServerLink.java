@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import java.util.Objects;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
@@ -39,6 +40,7 @@ final class ServerLink {
     private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
     private final Lanes lanes;
     private final @Nullable String urlForPeers;
+    private final boolean besideServer;
     private long sequence;
     private volatile boolean listed = true;
 
@@ -60,10 +62,15 @@ final class ServerLink {
         // To the workers of a server on another machine, a loopback address would mean some other process.
         String own = node.pieces().url();
         this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
+        this.besideServer = onLoopback(url) || (own != null && Objects.equals(hostOf(own), hostOf(url)));
     }
 
     private static boolean onLoopback(String url) {
-        return Loopback.isHost(URI.create(url).getHost());
+        return Loopback.isHost(hostOf(url));
+    }
+
+    private static String hostOf(String url) {
+        return URI.create(url).getHost();
     }
 
     ServerLink start() {
@@ -84,15 +91,14 @@ final class ServerLink {
                 sequence++,
                 Math.clamp(slots - othersBusy, 1, slots),
                 new TreeSet<>(unreported),
-                lanes.uses(url),
+                besideServer,
                 urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
-            lanes.standStill(url, Duration.ofNanos(reply.standstillNanos()));
-            lanes.setPace(url, reply.pace());
+            lanes.heed(url, reply);
             for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());
-                node.scheduler().start(() -> runAndReport(assignment));
+                lanes.scheduler().start(() -> runAndReport(assignment));
             }
         } catch (TidemarkException unreachable) {
             lifetime.pause(RETRY_PAUSE);
@@ -112,7 +118,7 @@ final class ServerLink {
     /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
     private Object run(Message.Assignment assignment) {
         try {
-            return lanes.run(url, assignment.lane(), decode(assignment)::run);
+            return decode(assignment).run(lanes.contextOf(assignment.lane()));
         } catch (DeniedException e) {
             throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
         }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.PieceExchange;
@@ -28,10 +29,15 @@ public final class Worker implements AutoCloseable {
     private final Map<String, ServerLink> links = new TreeMap<>();
 
     public Worker(NodeContext node, String name, int slots) {
+        this(node, name, slots, node.scheduler());
+    }
+
+    /** @param forTasks has threads of low priority */
+    public Worker(NodeContext node, String name, int slots, Scheduler forTasks) {
         this.node = node;
         this.name = name + "#" + node.scheduler().uniqueName().substring(0, 8);
         this.slots = slots;
-        this.lanes = new Lanes(node);
+        this.lanes = new Lanes(node, forTasks);
         this.lifetime = new Lifetime(node.scheduler());
     }
 

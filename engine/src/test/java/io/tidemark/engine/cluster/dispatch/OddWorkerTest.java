@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import io.tidemark.engine.isolation.WritesInFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
@@ -25,7 +26,7 @@ class OddWorkerTest {
             new Failure(ErrorCode.DAMAGED, "its checksum is wrong", "file:///lake/0.parquet");
 
     private final StoppedClock clock = new StoppedClock();
-    private final TaskBoard board = new TaskBoard(clock, false);
+    private final TaskBoard board = new TaskBoard(clock, new WritesInFlight(clock));
     private final TaskGroup group = new TaskGroup(Lane.UPKEEP);
     private final List<String> workers = new ArrayList<>();
     private long sequence;
@@ -112,7 +113,7 @@ class OddWorkerTest {
         CompletableFuture<Result> task = submit();
         int seconds = 0;
         for (; !task.isDone() && seconds < 1000; seconds++) {
-            board.poll(new Message.Poll("stuck", sequence++, 0, Set.of(), Map.of(), null));
+            board.poll(new Message.Poll("stuck", sequence++, 0, Set.of(), false, null));
             work("good", seconds == 0 ? new Failure(ErrorCode.UNAVAILABLE, "503", null) : null);
             clock.pass(Duration.ofSeconds(1));
         }
@@ -147,7 +148,7 @@ class OddWorkerTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 1, Set.of(), Map.of(), null))
+        return board.poll(new Message.Poll(worker, sequence++, 1, Set.of(), false, null))
                 .tasks();
     }
 

@@ -1,13 +1,13 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import java.util.function.Supplier;
+import io.tidemark.engine.isolation.WritesInFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
-import io.tidemark.engine.pace.StoreUse;
-import io.tidemark.engine.pace.Write;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;
@@ -26,7 +26,8 @@ class TaskBoardTest {
 
     private long sequence;
     private final StoppedClock clock = new StoppedClock();
-    private final TaskBoard board = new TaskBoard(clock, false);
+    private final WritesInFlight writes = new WritesInFlight(clock);
+    private final TaskBoard board = new TaskBoard(clock, writes);
 
     @Test
     void aSilentWorkersTaskGoesToAnother() {
@@ -40,13 +41,13 @@ class TaskBoardTest {
 
     @Test
     void aBuildDoesNotTakeUpkeepsSlotsWhileTheTailIsOverlong() {
-        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
+        board.noteBehind("");
         submit(Lane.BUILD, 20);
         List<Message.Assignment> share = poll("worker");
         assertThat(share).hasSize(2);
 
         finish("worker", share);
-        pass(Duration.ofSeconds(3));
+        pass(Duration.ofSeconds(6));
         assertThat(poll("worker")).hasSize(10);
     }
 
@@ -97,6 +98,30 @@ class TaskBoardTest {
     }
 
     @Test
+    void aTableThatIsBehindDoesNotHoldBackAnothersBuild() {
+        board.noteBehind("behind");
+        submit(Lane.BUILD, 20);
+
+        assertThat(poll("worker")).hasSize(10);
+    }
+
+    @Test
+    void requestsAreLimitedWhileCommitsFlowAndNoTableIsBehind() {
+        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), false, null)).limitRequests();
+        writes.commitEnds();
+        assertThat(flow.get()).isFalse();
+        writes.commitEnds();
+        assertThat(flow.get()).isTrue();
+        pass(Duration.ofSeconds(2));
+        assertThat(flow.get()).isFalse();
+
+        board.noteBehind("t");
+        writes.commitEnds();
+        writes.commitEnds();
+        assertThat(flow.get()).isFalse();
+    }
+
+    @Test
     void briefTasksGoAheadOfALongRound() {
         submit(Lane.UPKEEP, 30);
         CompletableFuture<Result> brief = board.submit(TASK, new TaskGroup(Lane.UPKEEP, true));
@@ -111,7 +136,7 @@ class TaskBoardTest {
                 Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
         List<Long> copiesByMinute = new ArrayList<>();
         for (int second = 1; second <= 240; second++) {
-            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, Map.of(), null))
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, false, null))
                     .tasks()
                     .forEach(task -> ids.add(task.id())));
             pass(Duration.ofSeconds(1));
@@ -133,44 +158,34 @@ class TaskBoardTest {
     }
 
     @Test
-    void theTimeForWhichThePaceHoldsATaskDoesNotMakeItSlow() {
-        submit(Lane.BUILD, 1);
-        Set<Long> running = Set.of(poll("busy").getFirst().id());
-        assertThat(secondsUntilCopied(running, 0.5)).isBetween(118, 123);
-    }
-
-    @Test
     void theLastTaskOfAGroupIsCopiedSooner() {
         TaskGroup group = submit(Lane.BUILD, 8);
         board.seal(group);
         List<Message.Assignment> all = poll("busy");
         pass(Duration.ofSeconds(4));
         finish("busy", all.subList(1, 8));
-        assertThat(secondsUntilCopied(Set.of(all.getFirst().id()), 0)).isEqualTo(2);
+        assertThat(secondsUntilCopied(Set.of(all.getFirst().id()))).isEqualTo(2);
     }
 
     @Test
     void tasksStandStillFromAPartsBeginningUntilItsCommitHasEnded() {
         Set<Long> running = oneTaskOn("worker");
         assertThat(standstill("worker", running)).isZero();
-        board.partBegins();
-        board.partBegins();
+        writes.partBegins();
+        writes.partBegins();
         pass(Duration.ofMillis(30));
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
-        assertThat(standstill("idle", Set.of())).isZero();
-        assertThat(board.committing(2, () -> standstill("worker", running))).isEqualTo(Duration.ofMillis(100));
+        assertThat(board.poll(new Message.Poll("far", sequence++, 10, Set.of(), false, null)).standstillNanos()).isZero();
+        writes.commitBegins(2);
+        assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(100));
+        writes.commitEnds();
         assertThat(standstill("worker", running)).isZero();
     }
 
     @Test
-    void neitherAFailedCommitNorAPartWithNoCommitKeepsTasksWaiting() {
+    void aPartWithNoCommitDoesNotKeepTasksWaiting() {
         Set<Long> running = oneTaskOn("worker");
-        assertThatThrownBy(() -> board.committing(0, () -> {
-                    throw new IllegalStateException();
-                }))
-                .isInstanceOf(IllegalStateException.class);
-        assertThat(standstill("worker", running)).isZero();
-        board.partBegins();
+        writes.partBegins();
         pass(Duration.ofMillis(100));
         assertThat(standstill("worker", running)).isZero();
     }
@@ -180,21 +195,11 @@ class TaskBoardTest {
         Set<Long> running = oneTaskOn("worker");
         int stopped = 0;
         for (int write = 0; write < 1000; write++) {
-            board.partBegins();
+            writes.partBegins();
             stopped += standstill("worker", running).isZero() ? 0 : 1;
             pass(Duration.ofMillis(50));
         }
         assertThat(stopped).isBetween(20, 60);
-    }
-
-    @Test
-    void tasksDoNotStandStillApartFromIngestOrWhileTheTailIsOverlong() {
-        Set<Long> running = oneTaskOn("worker");
-        board.partBegins();
-        assertThat(standstill("worker", running, new StoreUse(0, false, true))).isZero();
-        assertThat(standstill("worker", running)).isPositive();
-        board.wrote(new Write("t", Duration.ZERO, Duration.ofMillis(10), 1000, 4));
-        assertThat(standstill("worker", running)).isZero();
     }
 
     private Set<Long> oneTaskOn(String worker) {
@@ -203,20 +208,16 @@ class TaskBoardTest {
     }
 
     private Duration standstill(String worker, Set<Long> running) {
-        return standstill(worker, running, new StoreUse(0, true, false));
-    }
-
-    private Duration standstill(String worker, Set<Long> running, StoreUse use) {
         return Duration.ofNanos(
-                board.poll(new Message.Poll(worker, sequence++, 10, running, Map.of(Lane.BUILD, use), null))
+                board.poll(new Message.Poll(worker, sequence++, 10, running, true, null))
                         .standstillNanos());
     }
 
-    private int secondsUntilCopied(Set<Long> running, double heldShare) {
+    private int secondsUntilCopied(Set<Long> running) {
         int seconds = 0;
         for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
             board.poll(new Message.Poll(
-                    "busy", sequence++, 10, running, Map.of(Lane.BUILD, new StoreUse(heldShare, true, false)), null));
+                    "busy", sequence++, 10, running, false, null));
             pass(Duration.ofSeconds(1));
         }
         return seconds;
@@ -229,7 +230,7 @@ class TaskBoardTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), Map.of(), null))
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), false, null))
                 .tasks();
     }
 

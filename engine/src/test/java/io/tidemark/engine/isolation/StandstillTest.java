@@ -1,4 +1,4 @@
-package io.tidemark.engine.pace;
+package io.tidemark.engine.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,7 +89,7 @@ class StandstillTest {
     @Test
     void storeRequestsAndTheItemsOfAMapGiveWay() {
         standstill.set("a", Duration.ofMillis(100));
-        new LaneStore(new MemoryStore(), standstill).stat("x");
+        new LimitedStore(new MemoryStore(), standstill, () -> true).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 
         standstill.set("a", Duration.ofMillis(100));

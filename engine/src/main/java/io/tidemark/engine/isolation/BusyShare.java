@@ -1,10 +1,10 @@
-package io.tidemark.engine.pace;
+package io.tidemark.engine.isolation;
 
 /** The share of the last few seconds that was taken up by something which ends at a known time. Not thread-safe. */
 final class BusyShare {
-    private static final double MEMORY_SECONDS = 3;
+    private static final double MEMORY_NANOS = 3e9;
 
-    private final HeldShare share = new HeldShare(MEMORY_SECONDS);
+    private double share;
     private long passedNanos;
     private long untilNanos;
 
@@ -21,13 +21,14 @@ final class BusyShare {
 
     double value(long nowNanos) {
         passTime(nowNanos);
-        return share.value();
+        return share;
     }
 
     private void passTime(long nowNanos) {
         long passed = nowNanos - passedNanos;
         long busy = Math.min(passed, Math.max(0, untilNanos - passedNanos));
-        share.pass(busy / 1e9, (passed - busy) / 1e9);
+        share = 1 - (1 - share) * Math.exp(-busy / MEMORY_NANOS);
+        share *= Math.exp(-(passed - busy) / MEMORY_NANOS);
         passedNanos = nowNanos;
     }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.engine.pace;
+package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;

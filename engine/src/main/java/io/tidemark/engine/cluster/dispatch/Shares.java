@@ -1,0 +1,108 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import java.util.function.Predicate;
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the workers' slots among the lanes, and so chooses a worker's next task. Guarded by the board. */
+final class Shares {
+    /**
+     * A worker's slots share its cores and its network, so a build's last tasks end sooner when spread evenly. Those that
+     * the emptier workers have not taken by the next review go to any.
+     */
+    enum Spread {
+        EVEN,
+        ANY
+    }
+
+    private static final int UPKEEP_TENTHS = 2;
+    private static final int UPKEEP_TENTHS_WHEN_BEHIND = 8;
+    /** A queue runs dry between a job's phases, and long tasks that took its slots then would stall it. */
+    private static final long RESERVATION_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private final Scheduler scheduler;
+    private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
+    private final Map<String, Long> behindNanos = new HashMap<>();
+    private long reservedForBuildsUntilNanos;
+
+    int slots;
+
+    Shares(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.reservedForBuildsUntilNanos = scheduler.nanoTime();
+    }
+
+    LaneQueue queue(Lane lane) {
+        return queues.computeIfAbsent(lane, _ -> new LaneQueue());
+    }
+
+    boolean nothingWaits() {
+        return queues.values().stream().allMatch(queue -> queue.waiting() == 0);
+    }
+
+    void noteBehind(String table) {
+        behindNanos.put(table, scheduler.nanoTime());
+    }
+
+    boolean anyIsBehind() {
+        return !behindNanos.isEmpty();
+    }
+
+    void review() {
+        long now = scheduler.nanoTime();
+        behindNanos.values().removeIf(noted -> now - noted > RESERVATION_NANOS);
+        if (queue(Lane.BUILD).waiting() > 0) {
+            reservedForBuildsUntilNanos = now + RESERVATION_NANOS;
+        }
+    }
+
+    @Nullable
+    Ticket next(Seat seat, Spread spread, Predicate<Ticket> suits) {
+        int upkeep = queue(Lane.UPKEEP).running();
+        boolean upkeepIsOwed = upkeep * 10 < (upkeep + queue(Lane.BUILD).running()) * upkeepTenths();
+        for (Lane lane : upkeepIsOwed
+                ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
+                : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
+            if (queue(lane).waiting() > 0
+                    && seat.hasRoom(lane)
+                    && !(lane == Lane.BUILD && spread == Spread.EVEN && hasItsShare(seat))
+                    && queue(lane).take(table -> mayRun(lane, table), suits) instanceof Ticket ticket) {
+                return ticket;
+            }
+        }
+        return null;
+    }
+
+    private boolean mayRun(Lane lane, String table) {
+        return switch (lane) {
+            case QUICK -> true;
+            case UPKEEP ->
+                scheduler.nanoTime() - reservedForBuildsUntilNanos >= 0
+                        || queue(lane).running() < tenths(upkeepTenths());
+            case BUILD ->
+                !behindNanos.containsKey(table) || queue(lane).running(table) < tenths(10 - UPKEEP_TENTHS_WHEN_BEHIND);
+        };
+    }
+
+    /** One table's backlog holds back only its own builds. */
+    private int upkeepTenths() {
+        boolean onlyOwnBuilds = behindNanos.keySet().stream().mapToInt(queue(Lane.BUILD)::running).sum()
+                == queue(Lane.BUILD).running();
+        return anyIsBehind() && onlyOwnBuilds ? UPKEEP_TENTHS_WHEN_BEHIND : UPKEEP_TENTHS;
+    }
+
+    private int tenths(int count) {
+        return Math.ceilDiv(slots * count, 10);
+    }
+
+    private boolean hasItsShare(Seat seat) {
+        long tasks = queue(Lane.BUILD).running() + queue(Lane.UPKEEP).running() + queue(Lane.BUILD).waiting();
+        return seat.busySlots() * slots >= tasks * seat.slots;
+    }
+}

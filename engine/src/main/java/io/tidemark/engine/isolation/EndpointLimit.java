@@ -1,0 +1,105 @@
+package io.tidemark.engine.isolation;
+
+import io.tidemark.core.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps as many requests in flight at one endpoint as it answers without a queue. A queue shows in the time that requests
+ * take, against the least that those of their kind have taken. There is always room for one, so all work ends.
+ */
+final class EndpointLimit {
+    private static final double MOST = 256;
+    /** Times are logarithms here, so that a distant store's long tail does not pass for a queue. */
+    private static final double QUEUED = Math.log(1.25);
+
+    private static final int RECENT_REQUESTS = 16;
+    private static final int REQUESTS_OF_A_LEVEL = 32;
+    /** Against the one place that it gains while all the requests in flight are answered. */
+    private static final int PLACES_LOST = 4;
+    /** A store that is slow even for one request at a time has simply become slower. */
+    private static final double DRIFT = 0.002;
+
+    /**
+     * A distant store's time is mostly travel, and a busy worker adds enough of its own to look like a queue. So there is
+     * always a place for each this much of the quickest kind's time.
+     */
+    private static final double NANOS_FOR_EACH_SURE_PLACE = 2e6;
+
+    private static final int MOST_SURE_PLACES = 16;
+
+    /** Requests that should take about as long as each other. */
+    record Kind(boolean write, int sizeClass) {
+        private static final int SMALL_BITS = 16;
+
+        static Kind of(boolean write, long bytes) {
+            return new Kind(write, Long.SIZE - Long.numberOfLeadingZeros(bytes >> SMALL_BITS));
+        }
+    }
+
+    private static final class Level {
+        int requests;
+        double now;
+        double least;
+    }
+
+    private final Scheduler scheduler;
+    private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+    private final Map<Kind, Level> levels = new HashMap<>();
+    private double limit = 1;
+    private double surePlaces = 1;
+    private double excess;
+    private int inFlight;
+
+    EndpointLimit(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** The caller must then {@link #leave}. */
+    void enter() {
+        scheduler.await(askForPlace());
+    }
+
+    synchronized CompletableFuture<Boolean> askForPlace() {
+        CompletableFuture<Boolean> place = new CompletableFuture<>();
+        waiting.add(place);
+        admit();
+        return place;
+    }
+
+    synchronized void leave() {
+        inFlight--;
+        admit();
+    }
+
+    synchronized void took(Kind kind, long nanos) {
+        double time = Math.log(Math.max(1, nanos));
+        Level level = levels.computeIfAbsent(kind, _ -> new Level());
+        if (level.requests < REQUESTS_OF_A_LEVEL) {
+            // Growing meanwhile would make a queue seem usual.
+            level.now += (time - level.now) / ++level.requests;
+            level.least = level.now;
+            return;
+        }
+        level.now += (time - level.now) / REQUESTS_OF_A_LEVEL;
+        level.least = Math.min(level.now, level.least + (limit < surePlaces + 1 ? DRIFT : 0));
+        excess += (time - level.least - excess) / RECENT_REQUESTS;
+        double quickest = levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
+        surePlaces = Math.clamp(Math.exp(quickest) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
+        double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
+        limit = Math.clamp(limit + change / limit, surePlaces, MOST);
+    }
+
+    synchronized int limit() {
+        return (int) limit;
+    }
+
+    private void admit() {
+        for (; inFlight < limit() && !waiting.isEmpty(); inFlight++) {
+            waiting.remove().complete(true);
+        }
+    }
+}

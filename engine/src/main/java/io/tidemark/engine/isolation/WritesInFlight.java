@@ -1,0 +1,91 @@
+package io.tidemark.engine.isolation;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.Signal;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The writes that have begun and not yet ended, as their sequencer hears of them. They are only counted: mistaking one
+ * for another costs a write its protection at worst.
+ */
+public final class WritesInFlight {
+    /** A writer may die, or hold its commit back for minutes. */
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+    private static final long FLOW_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final double MOST_SHARE_OF_TIME = 0.5;
+
+    private final Scheduler scheduler;
+    private final Signal changes = new Signal();
+    private final Deque<Long> deadlines = new ArrayDeque<>();
+    private final BusyShare inFlight;
+    private long lastCommitNanos;
+    private long commitBeforeNanos;
+
+    public WritesInFlight(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        inFlight = new BusyShare(scheduler.nanoTime());
+        lastCommitNanos = scheduler.nanoTime() - FLOW_NANOS;
+        commitBeforeNanos = lastCommitNanos;
+    }
+
+    public void partBegins() {
+        replace(0, true);
+    }
+
+    /** It takes the place of its parts. */
+    public void commitBegins(int parts) {
+        replace(parts, true);
+    }
+
+    public void commitEnds() {
+        scheduler.noteCommit();
+        synchronized (this) {
+            commitBeforeNanos = lastCommitNanos;
+            lastCommitNanos = scheduler.nanoTime();
+        }
+        replace(1, false);
+    }
+
+    /** A lone commit, such as an import, is no flow. */
+    public synchronized boolean commitsFlow() {
+        return scheduler.nanoTime() - commitBeforeNanos < FLOW_NANOS;
+    }
+
+    /** How much longer to stand still, unless the writes end sooner. Zero too if they leave no gaps worth waiting for. */
+    public synchronized Duration standstill() {
+        long now = scheduler.nanoTime();
+        forgetOverdue(now);
+        return deadlines.isEmpty() || inFlight.value(now) > MOST_SHARE_OF_TIME
+                ? Duration.ZERO
+                : Duration.ofNanos(deadlines.getLast() - now);
+    }
+
+    /** Raised on the thread of a write as it begins or ends. */
+    public Signal changes() {
+        return changes;
+    }
+
+    private void replace(int ended, boolean begun) {
+        synchronized (this) {
+            long now = scheduler.nanoTime();
+            forgetOverdue(now);
+            for (int i = 0; i < ended && !deadlines.isEmpty(); i++) {
+                deadlines.remove();
+            }
+            if (begun) {
+                deadlines.add(now + LONGEST_WAIT.toNanos());
+            }
+            inFlight.busyUntil(deadlines.isEmpty() ? now : deadlines.getLast(), now);
+        }
+        changes.raise();
+    }
+
+    private void forgetOverdue(long nowNanos) {
+        while (!deadlines.isEmpty() && deadlines.element() - nowNanos <= 0) {
+            deadlines.remove();
+        }
+    }
+}

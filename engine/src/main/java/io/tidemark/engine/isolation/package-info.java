@@ -1,0 +1,2 @@
+/** Keeping background work off what a commit needs. */
+package io.tidemark.engine.isolation;
