@@ -6,10 +6,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -20,6 +20,8 @@ import java.util.random.RandomGenerator;
 
 /** Real time and platform threads, which the operating system preempts, so sorting cannot starve a heartbeat. */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
+    private static final int IDLE_THREAD_SECONDS = 15;
+
     private final Turns turns = new Turns(2 * Runtime.getRuntime().availableProcessors());
     private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
@@ -32,11 +34,17 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     /** @param prepareThread runs first on each new thread */
     public SystemScheduler(Runnable prepareThread) {
-        threads = Executors.newCachedThreadPool(work -> {
-        Thread thread = new Thread(() -> { prepareThread.run(); work.run(); }, "tidemark-" + threadCount.incrementAndGet());
-        thread.setDaemon(true);
-        return thread;
-    });
+        threads = new ThreadPoolExecutor(
+                0, Integer.MAX_VALUE, IDLE_THREAD_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), work -> {
+                    Thread thread = new Thread(
+                            () -> {
+                                prepareThread.run();
+                                work.run();
+                            },
+                            "tidemark-" + threadCount.incrementAndGet());
+                    thread.setDaemon(true);
+                    return thread;
+                });
     }
 
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(

@@ -188,13 +188,16 @@ public final class Node implements AutoCloseable {
         if (options.role.works()) {
             SystemScheduler forTasks = new SystemScheduler(prepareTaskThread);
             stops.push(forTasks::close);
-            // A thread passes its priority on to those it starts, so tasks keep off a server's hedged reads and disk cache.
+            // A thread passes its priority on to those it starts, so tasks keep off a server's hedged reads and disk
+            // cache.
             Worker worker = new Worker(
-                    context.with(scheduler, direct).reachableAt(url)
+                    context.with(scheduler, direct)
+                            .reachableAt(url)
                             .copyingTo(options.indexCopies(scheduler))
                             .keepingPiecesOn(options.scratch(), options.keptPieceBytes()),
                     name,
-                    options.slots(remote), forTasks);
+                    options.slots(remote),
+                    forTasks);
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();

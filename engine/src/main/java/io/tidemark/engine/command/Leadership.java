@@ -1,17 +1,17 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.settling.Settling;
-import java.time.Duration;
-import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.settling.Settling;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
+import java.time.Duration;
 
 /** Everything that runs on a table's sequencer, and that commands act on. */
 public record Leadership(
@@ -28,7 +28,12 @@ public record Leadership(
     private static final int ROUNDS_BEHIND = 3;
 
     public static Leadership begin(
-            Term term, Timeline timeline, WritesInFlight writes, ImportPolicy imports, KeptHashes hashes, KeptEntries entries) {
+            Term term,
+            Timeline timeline,
+            WritesInFlight writes,
+            ImportPolicy imports,
+            KeptHashes hashes,
+            KeptEntries entries) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
@@ -44,6 +49,16 @@ public record Leadership(
                 Duration.ofSeconds(1),
                 () -> term.board().noteBehind(term.state().id()));
 
-        return new Leadership(term, writes, imports, hashes, entries, builds, jobs, new ReadPins(term), follower, new AlterationGate(term));
+        return new Leadership(
+                term,
+                writes,
+                imports,
+                hashes,
+                entries,
+                builds,
+                jobs,
+                new ReadPins(term),
+                follower,
+                new AlterationGate(term));
     }
 }

@@ -5,8 +5,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
-import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.state.Following;
@@ -14,7 +12,6 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

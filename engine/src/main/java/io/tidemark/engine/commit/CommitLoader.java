@@ -15,7 +15,6 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -87,7 +87,8 @@ final class EndpointLimit {
         level.now += (time - level.now) / REQUESTS_OF_A_LEVEL;
         level.least = Math.min(level.now, level.least + (limit < surePlaces + 1 ? DRIFT : 0));
         excess += (time - level.least - excess) / RECENT_REQUESTS;
-        double quickest = levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
+        double quickest =
+                levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
         surePlaces = Math.clamp(Math.exp(quickest) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
         double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
         limit = Math.clamp(limit + change / limit, surePlaces, MOST);

@@ -35,7 +35,10 @@ public final class LimitedStore extends ForwardingStore {
     /** The least of the limits, or zero while none applies. */
     public int leastLimit() {
         return commitsFlow.getAsBoolean()
-                ? endpoints.values().stream().mapToInt(endpoint -> endpoint.limit.limit()).min().orElse(0)
+                ? endpoints.values().stream()
+                        .mapToInt(endpoint -> endpoint.limit.limit())
+                        .min()
+                        .orElse(0)
                 : 0;
     }
 

@@ -40,11 +40,7 @@ public final class DuplicateReport {
     public void step() {
         TableState state = term.state();
 
-        DuplicateSearch running = search == null
-                ? new DuplicateSearch(
-                        term.node(),
-                        state.index(indexId))
-                : search;
+        DuplicateSearch running = search == null ? new DuplicateSearch(term.node(), state.index(indexId)) : search;
         search = running;
         try (var _ = term.scheduler().bound(term.lifetime()::alive)) {
             running.step(state, BoardSurveyors.ifWorthwhile(term.node(), term.board(), term.lifetime(), state))

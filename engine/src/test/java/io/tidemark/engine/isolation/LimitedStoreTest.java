@@ -80,7 +80,9 @@ class LimitedStoreTest {
             upload.finish();
         }
         assertThat(store.get("a/large")).isEqualTo(bytes);
-        List<String> many = IntStream.range(0, 100).mapToObj(i -> (i % 2 == 0 ? "a/" : "apart/") + i).toList();
+        List<String> many = IntStream.range(0, 100)
+                .mapToObj(i -> (i % 2 == 0 ? "a/" : "apart/") + i)
+                .toList();
         many.forEach(location -> store.put(location, new byte[1]));
 
         store.delete(many);

@@ -1,8 +1,6 @@
 package io.tidemark.format.part;
 
 import io.tidemark.core.ErrorCode;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;

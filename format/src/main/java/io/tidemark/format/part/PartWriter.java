@@ -7,8 +7,6 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -107,8 +105,7 @@ public final class PartWriter {
             store.put(token.sidecarLocation(), sidecar);
             return token;
         }
-        return new Placement(store, scheduler)
-                .put(table, token, file.movable().get(), sidecar);
+        return new Placement(store, scheduler).put(table, token, file.movable().get(), sidecar);
     }
 
     private static int countRow(int earlierRows) {

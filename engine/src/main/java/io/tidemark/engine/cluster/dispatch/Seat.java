@@ -32,6 +32,7 @@ final class Seat {
     long restUntilNanos;
     /** Writes read it without the board. */
     volatile long toldToStandUntilNanos;
+
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import java.util.function.Predicate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the workers' slots among the lanes, and so chooses a worker's next task. Guarded by the board. */
@@ -92,7 +92,9 @@ final class Shares {
 
     /** One table's backlog holds back only its own builds. */
     private int upkeepTenths() {
-        boolean onlyOwnBuilds = behindNanos.keySet().stream().mapToInt(queue(Lane.BUILD)::running).sum()
+        boolean onlyOwnBuilds = behindNanos.keySet().stream()
+                        .mapToInt(queue(Lane.BUILD)::running)
+                        .sum()
                 == queue(Lane.BUILD).running();
         return anyIsBehind() && onlyOwnBuilds ? UPKEEP_TENTHS_WHEN_BEHIND : UPKEEP_TENTHS;
     }
@@ -102,7 +104,9 @@ final class Shares {
     }
 
     private boolean hasItsShare(Seat seat) {
-        long tasks = queue(Lane.BUILD).running() + queue(Lane.UPKEEP).running() + queue(Lane.BUILD).waiting();
+        long tasks = queue(Lane.BUILD).running()
+                + queue(Lane.UPKEEP).running()
+                + queue(Lane.BUILD).waiting();
         return seat.busySlots() * slots >= tasks * seat.slots;
     }
 }

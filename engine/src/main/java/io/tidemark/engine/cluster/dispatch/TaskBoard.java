@@ -1,18 +1,17 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import io.tidemark.engine.cluster.dispatch.Shares.Spread;
-import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.dispatch.Shares.Spread;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -313,10 +311,13 @@ public final class TaskBoard {
         }
     }
 
-
     private @Nullable Ticket next(Seat seat, Spread spread) {
         return seat.takeReserved() instanceof Ticket reserved
                 ? reserved
-                : shares.next(seat, spread, ticket -> !seat.runs(ticket) && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
+                : shares.next(
+                        seat,
+                        spread,
+                        ticket -> !seat.runs(ticket)
+                                && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }
 }

@@ -8,7 +8,6 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Agenda;

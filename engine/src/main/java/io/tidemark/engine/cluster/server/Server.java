@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -12,6 +11,7 @@ import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;

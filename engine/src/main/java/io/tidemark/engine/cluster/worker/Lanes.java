@@ -12,7 +12,8 @@ import java.time.Duration;
 
 /** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
 final class Lanes {
-    private static final long FLOW_MEMORY_NANOS = TaskBoard.POLL_WAIT.multipliedBy(3).dividedBy(2).toNanos();
+    private static final long FLOW_MEMORY_NANOS =
+            TaskBoard.POLL_WAIT.multipliedBy(3).dividedBy(2).toNanos();
 
     private final Standstill standstill;
     private final NodeContext quick;

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.worker;
 
-import java.util.Objects;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
@@ -16,6 +15,7 @@ import io.tidemark.timeline.log.Smile;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import io.tidemark.engine.isolation.WritesInFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
@@ -8,6 +7,7 @@ import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,13 +1,11 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import java.util.function.Supplier;
-import io.tidemark.engine.isolation.WritesInFlight;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +106,8 @@ class TaskBoardTest {
 
     @Test
     void requestsAreLimitedWhileCommitsFlowAndNoTableIsBehind() {
-        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), false, null)).limitRequests();
+        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), false, null))
+                .limitRequests();
         writes.commitEnds();
         assertThat(flow.get()).isFalse();
         writes.commitEnds();
@@ -175,7 +175,9 @@ class TaskBoardTest {
         writes.partBegins();
         pass(Duration.ofMillis(30));
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
-        assertThat(board.poll(new Message.Poll("far", sequence++, 10, Set.of(), false, null)).standstillNanos()).isZero();
+        assertThat(board.poll(new Message.Poll("far", sequence++, 10, Set.of(), false, null))
+                        .standstillNanos())
+                .isZero();
         writes.commitBegins(2);
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(100));
         writes.commitEnds();
@@ -208,16 +210,14 @@ class TaskBoardTest {
     }
 
     private Duration standstill(String worker, Set<Long> running) {
-        return Duration.ofNanos(
-                board.poll(new Message.Poll(worker, sequence++, 10, running, true, null))
-                        .standstillNanos());
+        return Duration.ofNanos(board.poll(new Message.Poll(worker, sequence++, 10, running, true, null))
+                .standstillNanos());
     }
 
     private int secondsUntilCopied(Set<Long> running) {
         int seconds = 0;
         for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
-            board.poll(new Message.Poll(
-                    "busy", sequence++, 10, running, false, null));
+            board.poll(new Message.Poll("busy", sequence++, 10, running, false, null));
             pass(Duration.ofSeconds(1));
         }
         return seconds;
