@@ -37,11 +37,19 @@ public final class KeyEncoder {
     /** The key to look up for equality, or nothing if no row can be equal: a value is null or too precise. */
     public Optional<byte[]> equalTo(@Nullable Object[] values) {
         checkCount(values, columns.size());
+        return leading(values).map(KeyRange::from);
+    }
+
+    /** The keys whose first columns equal the values, or nothing if no row can have them. */
+    public Optional<KeyRange> leading(@Nullable Object[] values) {
+        checkCount(values, 1);
         if (hasNull(values)) {
             return Optional.empty();
         }
         Bound bound = lowestFrom(values);
-        return bound.exact() ? Optional.of(bound.key()) : Optional.empty();
+        return Optional.of(bound.key())
+                .filter(key -> bound.exact())
+                .map(values.length == columns.size() ? KeyRange::exactly : KeyRange::startingWith);
     }
 
     /** Keys whose first columns equal the values, except that a last value of text or binary need only start so. */
@@ -65,7 +73,7 @@ public final class KeyEncoder {
         boolean empty = "".equals(values[end]) || (values[end] instanceof byte[] bytes && bytes.length == 0);
         // Leave out the terminator, or the zero that stands for an empty last value.
         byte[] shared = open && (empty || !isLast(end)) ? Arrays.copyOf(key, key.length - 1) : key;
-        return new KeyRange(key, after(shared));
+        return new KeyRange(key, KeyRange.startingWith(shared).to());
     }
 
     /**
@@ -133,17 +141,5 @@ public final class KeyEncoder {
 
     private static boolean hasNull(@Nullable Object[] values) {
         return Arrays.asList(values).contains(null);
-    }
-
-    /** The first key after all those that start with the prefix, or null if there is none. */
-    private static byte @Nullable [] after(byte[] prefix) {
-        for (int i = prefix.length - 1; i >= 0; i--) {
-            if (prefix[i] != (byte) 0xFF) {
-                byte[] next = Arrays.copyOf(prefix, i + 1);
-                next[i]++;
-                return next;
-            }
-        }
-        return null;
     }
 }

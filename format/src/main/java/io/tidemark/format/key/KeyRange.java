@@ -9,8 +9,24 @@ public record KeyRange(byte[] from, byte @Nullable [] to) {
         return new KeyRange(key, Arrays.copyOf(key, key.length + 1));
     }
 
+    public static KeyRange startingWith(byte[] prefix) {
+        return new KeyRange(prefix, after(prefix));
+    }
+
     public boolean contains(byte[] bytes, int start, int end) {
         return Arrays.compareUnsigned(bytes, start, end, from, 0, from.length) >= 0
                 && (to == null || Arrays.compareUnsigned(bytes, start, end, to, 0, to.length) < 0);
+    }
+
+    /** The first key after all those that start with the prefix, or null if there is none. */
+    private static byte @Nullable [] after(byte[] prefix) {
+        for (int i = prefix.length - 1; i >= 0; i--) {
+            if (prefix[i] != (byte) 0xFF) {
+                byte[] next = Arrays.copyOf(prefix, i + 1);
+                next[i]++;
+                return next;
+            }
+        }
+        return null;
     }
 }

@@ -108,13 +108,7 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     /** The first key after all those whose first columns equal the values. */
     private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, Object[] values) {
         byte[] lowest = encoder.range(values, null).from();
-        if (values.length == index.columns().size()) {
-            return KeyRange.exactly(lowest).to();
-        }
-        // Every further column starts with a tag below 0xFF, so this follows all longer keys.
-        byte[] end = Arrays.copyOf(lowest, lowest.length + 1);
-        end[lowest.length] = (byte) 0xFF;
-        return end;
+        return (values.length == index.columns().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest)).to();
     }
 
     private static KeyRange intersect(KeyRange a, KeyRange b) {

@@ -1,0 +1,33 @@
+package io.tidemark.iceberg.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class IndexProbeTest {
+    private static final Column DEPOT = new Column(1, "depot", Type.Primitive.STRING, false);
+    private static final Column ID = new Column(2, "id", Type.Primitive.UUID, false);
+    private static final IndexSpec INDEX = new IndexSpec(1, Layout.SORTED, List.of(DEPOT, ID));
+
+    @Test
+    void aFilterOnTheFirstColumnFindsEveryValueOfTheLast() {
+        for (ColumnFilter filter : List.of(new ColumnFilter.OneOf(DEPOT, List.of("a")), new ColumnFilter.To(DEPOT, "a", true))) {
+            assertThat(finds(filter, "a", new UUID(-1, -1))).isTrue();
+            assertThat(finds(filter, "a0", new UUID(0, 0))).isFalse();
+        }
+    }
+
+    private static boolean finds(ColumnFilter filter, Object... row) {
+        byte[] key = new KeyEncoder(INDEX.columns()).encode(row);
+        Condition.Encoded ranges = (Condition.Encoded) IndexProbe.of(INDEX, List.of(filter)).orElseThrow().condition();
+        return ranges.ranges().stream().anyMatch(range -> range.contains(key, 0, key.length));
+    }
+}
