@@ -16,22 +16,34 @@ public record IndexDefinition(
         String name,
         List<String> columns,
         @Nullable Layout layout,
-        @Nullable Long maxRowsPerSecond) {
+        @Nullable Long maxRowsPerSecond, List<String> include) {
+    public IndexDefinition(String name, List<String> columns, @Nullable Layout layout, @Nullable Long maxRowsPerSecond) {
+        this(name, columns, layout, maxRowsPerSecond, List.of());
+    }
+
     public static IndexDefinition of(String name, String... columns) {
         return new IndexDefinition(name, List.of(columns), null, null);
     }
 
     public IndexDefinition layout(Layout chosen) {
-        return new IndexDefinition(name, columns, chosen, maxRowsPerSecond);
+        return new IndexDefinition(name, columns, chosen, maxRowsPerSecond, include);
     }
 
     public IndexDefinition maxRowsPerSecond(long limit) {
-        return new IndexDefinition(name, columns, layout, limit);
+        return new IndexDefinition(name, columns, layout, limit, include);
+    }
+
+    /** Makes it a covering index: a lookup that needs only these, the indexed columns and the record key reads no data file. */
+    public IndexDefinition including(String... names) {
+        return new IndexDefinition(name, columns, layout, maxRowsPerSecond, List.of(names));
     }
 
     ObjectNode json() {
         ObjectNode json = Json.object().put("name", name).putPOJO("columns", columns);
-        if (layout != null) {
+        if (!include.isEmpty()) {
+json.putPOJO("include", include);
+}
+if (layout != null) {
             json.put("layout", layout.name().toLowerCase(Locale.ROOT));
         }
         return maxRowsPerSecond == null ? json : json.put("max_rows_per_second", maxRowsPerSecond);

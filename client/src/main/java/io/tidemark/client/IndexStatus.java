@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.format.run.Layout;
 import java.util.List;
@@ -28,7 +29,12 @@ public record IndexStatus(
         long debtFiles,
         long runs,
         long bytes,
-        @Nullable Long duplicateKeys) {
+        @Nullable Long duplicateKeys, List<String> include) {
+    public IndexStatus {
+        // A server from before covering indexes sends none.
+        include = Objects.requireNonNullElse(include, List.of());
+    }
+
     public enum State {
         BUILDING,
         READY,

@@ -66,6 +66,11 @@ public final class Read {
         return new Read(json().put("addresses", true));
     }
 
+    /** Lookups in a sorted index only: the rows come in the order of their indexed values. */
+    public Read inIndexOrder() {
+        return new Read(json().put("order", "index"));
+    }
+
     /** Lookups only: see {@link Rows#explanation}. */
     public Read explain() {
         return new Read(json().put("explain", true));

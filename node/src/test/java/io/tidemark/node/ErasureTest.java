@@ -18,12 +18,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A deleted row's key and indexed value leave every stored object. */
+/** A deleted row's key, indexed value and included value leave every stored object. */
 class ErasureTest {
     // They sort last, so they are also the bounds of their runs, which the log records.
     private static final String KEY = "~key-of-the-erased";
     private static final String POSTCODE = "~postcode-of-the-erased";
-    private static final String ZSTD_MAGIC =
+    private static final String NAME = "~name-of-the-erased";
+private static final String ZSTD_MAGIC =
             new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 
     @TempDir
@@ -65,11 +66,13 @@ class ErasureTest {
     }
 
     private Api fill(Api server, String retention) {
-        Api table = server.createTable("people", "'key': ['id']" + retention, "id string", "postcode string");
+        Api table = server.createTable("people", "'key': ['id']" + retention, "id string", "postcode string", "name string");
+table.post("/indexes", "{'name': 'with_name', 'columns': ['id'], 'include': ['name']}").ok();
+table.awaitOutcome("with_name");
         table.buildIndex("by_id", "id");
         table.write(IntStream.range(0, 1000)
-                .mapToObj(i -> "k" + i + ",P" + i % 10 + "\n")
-                .collect(Collectors.joining("", "id,postcode\n" + KEY + "," + POSTCODE + "\n", "")));
+                .mapToObj(i -> "k" + i + ",P" + i % 10 + ",N" + i + "\n")
+                .collect(Collectors.joining("", "id,postcode,name\n" + KEY + "," + POSTCODE + "," + NAME + "\n", "")));
         table.buildIndex("by_postcode", "postcode");
         if (retention.isEmpty()) {
             assertThat(holders())
@@ -88,6 +91,7 @@ class ErasureTest {
         assertThat(table.lookup("by_postcode", "{'equals': 'P3'}").rows()).hasSize(100);
         assertThat(table.lookup("by_id", "{'in': ['k7', '" + KEY + "']}").column("id"))
                 .containsExactly("k7");
+assertThat(table.lookup("with_name", "{'in': ['k7', '" + KEY + "'], 'columns': ['name']}").column("name")).containsExactly("N7");
     }
 
     private List<String> holders() {
@@ -118,6 +122,6 @@ class ErasureTest {
                 // Those four bytes were there by chance.
             }
         }
-        return text.contains(KEY) || text.contains(POSTCODE);
+        return text.contains(KEY) || text.contains(POSTCODE) || text.contains(NAME);
     }
 }

@@ -100,7 +100,7 @@ class IndexesTest {
             id       | {'prefix': 'a'}                                | hash
             day      | {'equals': 'Monday'}                           | Monday
             day      | {'equals': 20270101}                           | date
-            pair     | {'equals': 'SW1 1AA'}                          | array
+            pair     | {'equals': ['SW1 1AA', 1, 2]}                   | array
             pair     | {'equals': ['SW1 1AA', 1.5]}                   | 1.5
             pair     | {'equals': ['SW1 1AA', true]}                  | true
             """)

@@ -1,5 +1,6 @@
 package io.tidemark.cli.index;
 
+import java.util.ArrayList;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Parameters;
         description = "Build an index while writers go on. Ctrl-C stops only the watching, not the build.",
         footer = {
             "  tidemark index create parcels postcode",
-            "  tidemark index create parcels depot,day --name by_depot --detach",
+            "  tidemark index create parcels postcode --include status,event_time",
+"  tidemark index create parcels depot,day --name by_depot --detach",
             "  tidemark index create parcels id --max-rows-per-second 100000"
         })
 final class CreateIndex extends TableBoundCommand {
@@ -43,11 +45,14 @@ final class CreateIndex extends TableBoundCommand {
     @Option(names = "--name", paramLabel = "INDEX", description = "Default: the columns' names, joined by _.")
     private @Nullable String name;
 
-    @Option(
-            names = "--layout",
+    @Option(names = "--include", paramLabel = "COLUMN", split = ",", converter = ListedName.class,
+ description = "Keep these columns in the index too, so that a lookup of them reads no data file.")
+    private List<String> include = new ArrayList<>();
+
+    @Option(names = "--layout",
             paramLabel = "sorted|hash",
             description =
-                    "hash is smaller but finds only equal values. Default: hash on the record key, or else sorted.")
+                    "hash is smaller but finds only equal values. Default: hash on a record key of one column, or else sorted.")
     private @Nullable Layout layout;
 
     @Option(
@@ -63,7 +68,7 @@ final class CreateIndex extends TableBoundCommand {
     protected void run(TidemarkClient client, Table table) throws IOException {
         String chosen = name == null ? String.join("_", columns).replaceAll("[^A-Za-z0-9_-]", "_") : name;
         long start = System.nanoTime();
-        Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond));
+        Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond, include));
         String names = table.name() + " " + chosen;
         if (detach) {
             report(

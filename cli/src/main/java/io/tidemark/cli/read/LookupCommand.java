@@ -32,7 +32,7 @@ public final class LookupCommand extends ReadingCommand {
     @Parameters(
             index = "2..*",
             paramLabel = "VALUE",
-            description = "Rows that equal any of these. On several columns, a JSON array.")
+            description = "Rows that equal any of these. On several columns, a JSON array of all or the first few.")
     private List<String> values = new ArrayList<>();
 
     @Mixin
@@ -43,6 +43,9 @@ public final class LookupCommand extends ReadingCommand {
 
     @Option(names = "--addresses", description = "Print each row's file and position in place of its columns.")
     private boolean addresses;
+
+    @Option(names = "--in-order", description = "Print the rows in the order of the index, which must be sorted.")
+    private boolean inOrder;
 
     @Option(names = "--explain", description = "Also say which runs and files were read, and why.")
     private boolean explain;
@@ -72,6 +75,7 @@ public final class LookupCommand extends ReadingCommand {
         }
         Read read = addresses ? read().addresses() : read();
 
-        return explain ? read.explain() : read;
+        read = inOrder ? read.inIndexOrder() : read;
+return explain ? read.explain() : read;
     }
 }

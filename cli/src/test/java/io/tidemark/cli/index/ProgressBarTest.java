@@ -54,6 +54,7 @@ class ProgressBarTest {
                 0,
                 0,
                 0,
-                null);
+                null,
+                List.of());
     }
 }

@@ -98,7 +98,7 @@ final class Setbacks {
     /** Reads what the workers did: the indexed columns of one file. */
     private void confirm(ParquetSource file, DamagedObjectException damage) {
         try {
-            term.node().parquet().open(file).readKeys(index.columns(), _ -> {});
+            index.entries(term.node().parquet().open(file)).run(_ -> {});
         } catch (TidemarkException here) {
             if (here.code() == ErrorCode.UNAVAILABLE) {
                 throw here;

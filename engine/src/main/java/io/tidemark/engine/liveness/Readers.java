@@ -1,5 +1,7 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
@@ -59,8 +61,17 @@ public record Readers(
     }
 
     public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
+        forEach(parquet.open(file.source()).keys(columns), visitor);
+    }
+
+    /** Gives the keys that the file's rows have in the index's runs. */
+    public void forEachEntry(DataFile file, IndexSpec index, KeyVisitor visitor) {
+        forEach(index.entries(parquet.open(file.source())), visitor);
+    }
+
+    private static void forEach(KeyScan scan, KeyVisitor visitor) {
         int[] rowsBefore = {0};
-        parquet.open(file.source()).readKeys(columns, keys -> {
+        scan.run(keys -> {
             for (int i = 0; i < keys.count(); i++) {
                 visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
             }

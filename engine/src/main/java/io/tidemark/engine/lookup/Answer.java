@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -23,7 +24,7 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
     private final ReadTrace trace;
     private Iterator<Row> rows;
     private long returned;
-    private long lastAddress;
+    private @Nullable Row last;
     private boolean morePages;
 
     Answer(PageToken start, List<Column> columns, ReadOptions options, ReadTrace trace, Iterator<Row> rows) {
@@ -32,7 +33,7 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         this.options = options;
         this.trace = trace;
         this.rows = rows;
-        this.lastAddress = start.lastAddress();
+        
     }
 
     public long instant() {
@@ -57,15 +58,15 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         }
         Row row = rows.next();
         returned++;
-        lastAddress = row.address();
+        last = row;
         return options.addresses()
-                ? new Object[] {Address.fileId(lastAddress), (long) Address.position(lastAddress)}
+                ? new Object[] {Address.fileId(row.address()), (long) Address.position(row.address())}
                 : row.values();
     }
 
     /** Once drained: what to pass as {@code after}, if the limit cut the answer short. */
     public Optional<String> nextPage() {
-        return morePages ? Optional.of(new PageToken(instant(), lastAddress, start.query()).text()) : Optional.empty();
+        return morePages ? Optional.of(start.after(last).text()) : Optional.empty();
     }
 
     /** How many rows a lookup has found to check so far, up to its limit. It tells early that an answer will be long. */

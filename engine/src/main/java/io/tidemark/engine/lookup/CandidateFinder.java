@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyRange;
@@ -21,7 +23,7 @@ final class CandidateFinder {
     private final TableView view;
     private final Index index;
     private final ReadTrace trace;
-    private final List<Long> fromTail = new ArrayList<>();
+    private final Map<Long, KeyRange> fromTail = new LinkedHashMap<>();
     private final KeyRanges remaining;
     private final boolean oneKey;
     private final boolean askedTail;
@@ -49,13 +51,27 @@ final class CandidateFinder {
     }
 
     void fill(AddressWindow window) {
-        fromTail.forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
+        fromTail.keySet().forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
         if (remaining.ranges().isEmpty()) {
             return;
         }
-        // A key that is left has no write in the tail, or its last one has moved to another file and superseded the
-        // rest.
-        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+        view.fanout().map(runs(), run -> search(run, window));
+view.fanout().map(debt(), file -> scan(file, window));
+}
+
+/** The addresses of the last writes that the tail has, with their keys, in key order. */
+Map<Long, KeyRange> fromTail() {
+return fromTail;
+}
+
+/** The keys to look for in {@link #runs} and {@link #debt}. */
+List<KeyRange> remaining() {
+return remaining.ranges();
+}
+
+/** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
+List<StoredRun> runs() {
+TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
         List<StoredRun> runs = index.coverage().runs().values().stream()
                 .filter(run -> !(askedTail && tailed.holds(index, run)))
                 .toList();
@@ -63,13 +79,17 @@ final class CandidateFinder {
         if (spared > 0) {
             trace.readIndex(1, () -> "The tail stands in for " + spared + " runs of unsettled commits");
         }
-        view.fanout().map(runs, run -> search(run, window));
-        List<DataFile> debt = index.coverage().debt().stream()
+        return runs;
+}
+
+List<DataFile> debt() {
+TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+return index.coverage().debt().stream()
                 .map(view::file)
                 .filter(Objects::nonNull)
                 .filter(file -> !(askedTail && tailed.holds(file)))
                 .toList();
-        view.fanout().map(debt, file -> scan(file, window));
+        
     }
 
     /**
@@ -84,9 +104,8 @@ final class CandidateFinder {
         search.confirm(hits.stream().filter(Objects::nonNull).toList());
         List<KeyRange> left = new ArrayList<>();
         for (int i = 0; i < hits.size(); i++) {
-            if (!(hits.get(i) instanceof TailHit hit
-                    && hit.write().filter(this::takeWrite).isPresent())) {
-                left.add(keys.ranges().get(i));
+            KeyRange key = keys.ranges().get(i);
+if (!(hits.get(i) instanceof TailHit hit && hit.write().filter(write -> takeWrite(write, key)).isPresent())) { left.add(key);
             }
         }
         int answered = hits.size() - left.size();
@@ -98,7 +117,7 @@ final class CandidateFinder {
     }
 
     /** Returns false if the row may have moved to another file. */
-    private boolean takeWrite(TailEntry write) {
+    private boolean takeWrite(TailEntry write, KeyRange key) {
         DataFile file = view.fileOf(write.part());
         if (file == null) {
             // A file that was added inside the retention cannot have expired, so such a write was a delete.
@@ -107,7 +126,7 @@ final class CandidateFinder {
         if (!file.visibleAt(view.instant())) {
             return false;
         }
-        fromTail.add(Address.of(file.id(), write.position()));
+        fromTail.put(Address.of(file.id(), write.position()), key);
         return true;
     }
 
@@ -115,16 +134,15 @@ final class CandidateFinder {
         Layout layout = index.spec().layout();
         List<KeyRange> ranges = layout == Layout.HASH
                 ? new RunFilters(view.readers(), view.state().paths(), index.id()).passing(stored, remaining.ranges())
-                : remaining.ranges();
+                : index.spec().entryRanges(remaining.ranges());
         long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
-        trace.readIndex(
-                reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
+        trace.readRun(stored, reads);
         return reads;
     }
 
     private DataFile scan(DataFile file, AddressWindow window) {
         if (window.wants(file.id())) {
-            trace.scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
+            trace.scannedDebt(file);
             new DebtScan(view.readers(), index.spec(), remaining)
                     .find(file, position -> window.accept(file.id(), position));
         }

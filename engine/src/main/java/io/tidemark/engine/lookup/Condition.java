@@ -12,7 +12,7 @@ public sealed interface Condition {
         return new In(Collections.singletonList(value));
     }
 
-    /** Equal to any of the values. */
+    /** Equal to any of the values. In a sorted index, a shorter value stands for all that have those first columns. */
     record In(List<@Nullable Object[]> values) implements Condition {}
 
     /** Leading columns equal these, except that a last value of text or binary need only start so. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.format.schema.Column;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
@@ -19,11 +20,15 @@ record KeyRanges(List<KeyRange> ranges) {
             throw ErrorCode.INVALID.error("Cannot look up a prefix, a range or null in the hash index '" + indexName
                     + "'. Use equals or in, or create a sorted index.");
         }
-        List<KeyRange> ranges = switch (condition) {
+        if (index.layout() == Layout.HASH && condition instanceof Condition.In in
+ && in.values().stream().anyMatch(value -> value.length < index.columns().size())) {
+ throw ErrorCode.INVALID.error("Cannot look up only the first columns of the hash index '" + indexName + "'. Give a value for each of "
+ + index.columns().stream().map(Column::name).toList() + ", or create a sorted index.");
+}
+List<KeyRange> ranges = switch (condition) {
             case Condition.In in ->
                 in.values().stream()
-                        .flatMap(value -> encoder.equalTo(value).stream())
-                        .map(KeyRange::exactly)
+                        .flatMap(value -> encoder.leading(value).stream())
                         .toList();
             case Condition.Prefix prefix -> List.of(encoder.prefix(prefix.leading()));
             case Condition.Range range -> List.of(encoder.range(range.from(), range.to()));

@@ -19,22 +19,16 @@ final class Lookup implements ReadAhead.Reads {
     private static final int FIRST_WINDOW = 1 << 11;
     private static final int WINDOW_GROWTH = 16;
     static final int FIRST_BATCH = 32;
-    private static final int MAX_BATCH = 1 << 13;
-    private static final int BATCH_GROWTH = 4;
-    private static final long MAX_BATCH_BYTES = 8 << 20;
-    private static final int BATCHES_AHEAD = 2;
 
     private final TableView view;
     private final CandidateFinder finder;
     private final RowFetcher fetcher;
     private final ReadTrace trace;
-    private final long limit;
+    private final Batches batches;
     private long searchedThrough;
     private int windowSize;
-    private int batchSize;
     private long[] candidates = new long[0];
     private int next;
-    private long planned;
 
     private Lookup(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
@@ -42,21 +36,20 @@ final class Lookup implements ReadAhead.Reads {
         this.finder = finder;
         this.fetcher = fetcher;
         this.trace = trace;
-        this.limit = limit;
+        this.batches = Batches.toFetch(view, limit);
         this.searchedThrough = after;
         this.windowSize = FIRST_WINDOW;
-        this.batchSize = (int) Math.min(FIRST_BATCH - 1, limit) + 1;
     }
 
     static Iterator<Row> rows(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
-                view.readers().scheduler(), BATCHES_AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
+                view.readers().scheduler(), Batches.AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
     }
 
     @Override
     public @Nullable Supplier<Iterator<Row>> next(boolean early) {
-        if (early && (planned > limit || next == candidates.length)) {
+        if (early && (batches.pastLimit() || next == candidates.length)) {
             return null;
         }
         while (next == candidates.length) {
@@ -90,17 +83,8 @@ final class Lookup implements ReadAhead.Reads {
     }
 
     private long[] nextBatch() {
-        // A limited answer asks for little more than it lacks; one row more tells whether another page follows.
-        long lacking = planned > limit ? (planned - limit) * 2 : limit - planned;
-        int most = (int) Math.min(batchSize - 1, lacking) + 1;
         int first = next;
-        long bytes = 0;
-        while (next < candidates.length && next - first < most && bytes < MAX_BATCH_BYTES) {
-            DataFile file = Objects.requireNonNull(view.file(Address.fileId(candidates[next++])));
-            bytes += file.source().size() / file.rows();
-        }
-        planned += next - first;
-        batchSize = Math.min(MAX_BATCH, batchSize * BATCH_GROWTH);
+        next = batches.endOfNext(first, candidates.length, i -> candidates[i]);
         return Arrays.copyOfRange(candidates, first, next);
     }
 }

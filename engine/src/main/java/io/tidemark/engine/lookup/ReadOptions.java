@@ -19,9 +19,17 @@ public record ReadOptions(
         long limit,
         @Nullable String after,
         boolean addresses,
-        boolean explain) {
+        boolean explain, Order order) {
+    /** The order of a lookup's rows. Each is the same whenever an instant is read. */
+    public enum Order {
+        /** The index's if it covers the lookup, and else by address. */
+        CHEAPEST,
+        ADDRESS,
+        INDEX
+    }
+
     public static final long NO_LIMIT = Long.MAX_VALUE;
-    public static final ReadOptions LATEST = new ReadOptions(null, null, NO_LIMIT, null, false, false);
+    public static final ReadOptions LATEST = new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST);
 
     public ReadOptions {
         if (limit < 0) {
@@ -36,26 +44,30 @@ public record ReadOptions(
     }
 
     public ReadOptions withAt(long instant) {
-        return new ReadOptions(instant, columns, limit, after, addresses, explain);
+        return new ReadOptions(instant, columns, limit, after, addresses, explain, order);
     }
 
     public ReadOptions withColumns(List<String> names) {
-        return new ReadOptions(at, names, limit, after, addresses, explain);
+        return new ReadOptions(at, names, limit, after, addresses, explain, order);
     }
 
     public ReadOptions withLimit(long rows) {
-        return new ReadOptions(at, columns, rows, after, addresses, explain);
+        return new ReadOptions(at, columns, rows, after, addresses, explain, order);
     }
 
     public ReadOptions withAfter(String page) {
-        return new ReadOptions(at, columns, limit, page, addresses, explain);
+        return new ReadOptions(at, columns, limit, page, addresses, explain, order);
     }
 
     public ReadOptions withAddresses() {
-        return new ReadOptions(at, columns, limit, after, true, explain);
+        return new ReadOptions(at, columns, limit, after, true, explain, order == Order.CHEAPEST ? Order.ADDRESS : order);
     }
 
     public ReadOptions withExplain() {
-        return new ReadOptions(at, columns, limit, after, addresses, true);
+        return new ReadOptions(at, columns, limit, after, addresses, true, order);
+    }
+
+    public ReadOptions withOrder(Order chosen) {
+        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen);
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,6 +25,14 @@ final class ReadTrace {
     synchronized void readIndex(long reads, Supplier<String> why) {
         indexReads += reads;
         note(why);
+    }
+
+    void readRun(StoredRun stored, long reads) {
+        readIndex(reads, () -> "Run " + stored.id() + " of " + stored.run().rows() + " rows: " + reads + " reads");
+    }
+
+    void scannedDebt(DataFile file) {
+        scannedFile(() -> "Scanned " + file.source().location() + ", because no run covers it yet");
     }
 
     synchronized void fetchedRows(Supplier<String> why) {

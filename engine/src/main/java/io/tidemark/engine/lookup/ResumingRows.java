@@ -12,22 +12,21 @@ final class ResumingRows extends Lookahead<Row> {
     static final int MAX_ATTEMPTS = 32;
 
     interface Query {
-        Iterator<Row> rowsAfter(TableState state, long address);
+        Iterator<Row> rowsAfter(TableState state, PageToken place);
     }
 
     private final Recovery recovery;
     private final Query query;
-    private final long instant;
+    private final PageToken start;
     private TableState state;
-    private long lastAddress;
+    private @Nullable Row last;
     private @Nullable Iterator<Row> rows;
 
     ResumingRows(Recovery recovery, Query query, TableState state, PageToken start) {
         this.recovery = recovery;
         this.query = query;
         this.state = state;
-        this.instant = start.instant();
-        this.lastAddress = start.lastAddress();
+        this.start = start;
     }
 
     @Override
@@ -35,19 +34,18 @@ final class ResumingRows extends Lookahead<Row> {
         for (int attempt = 1; ; attempt++) {
             try {
                 if (rows == null) {
-                    rows = query.rowsAfter(state, lastAddress);
+                    rows = query.rowsAfter(state, start.after(last));
                 }
                 if (!rows.hasNext()) {
                     return null;
                 }
-                Row row = rows.next();
-                lastAddress = row.address();
-                return row;
+                last = rows.next();
+return last;
             } catch (DamagedObjectException damage) {
                 if (attempt == MAX_ATTEMPTS) {
                     throw damage;
                 }
-                state = recovery.after(damage, state, instant);
+                state = recovery.after(damage, state, start.instant());
                 rows = null;
             }
         }

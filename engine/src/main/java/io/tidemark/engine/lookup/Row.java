@@ -1,5 +1,15 @@
 package io.tidemark.engine.lookup;
 
-/** A live row and its {@link Address}. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live row and its {@link Address}.
+ *
+ * @param entryKey in an answer that is in the index's order
+ */
 @SuppressWarnings("ArrayRecordComponent")
-record Row(long address, Object[] values) {}
+record Row(long address, Object[] values, byte @Nullable [] entryKey) {
+    Row(long address, Object[] values) {
+        this(address, values, null);
+    }
+}

@@ -93,7 +93,7 @@ public final class TableReader {
                         .fetch(file.source(), index.spec().columns(), new int[] {row})
                         .getFirst();
                 try (Answer answer =
-                        lookup(index.name(), _ -> Condition.equalTo(value), ReadOptions.LATEST.withLimit(1))) {
+                        lookup(index.name(), _ -> Condition.equalTo(value), rehearsed(index.spec()).withLimit(1))) {
                     var unused = answer.hasNext();
                 }
             }
@@ -101,7 +101,11 @@ public final class TableReader {
         return true;
     }
 
-    /** Call about once a second. It does nothing for a table that has had no lookup lately. */
+    private static ReadOptions rehearsed(IndexSpec index) {
+return index.covering() ? ReadOptions.LATEST.withColumns(List.of(index.columns().getFirst().name())) : ReadOptions.LATEST;
+}
+
+/** Call about once a second. It does nothing for a table that has had no lookup lately. */
     public void keepWarm() {
         if (warmth.wanted()) {
             TableState state = source.known();
@@ -124,15 +128,21 @@ public final class TableReader {
 
     public Answer scan(ReadOptions options) {
         TableState state = source.fresh();
-        PageToken start = start(state, options, state.id().hashCode());
+        PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = columns(state.schema(), options);
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query =
-                (now, after) -> Scan.rows(wholeFiles(now, start.instant()), columns, after, options.limit(), trace);
+                (now, after) -> scanned(now, after, columns, options.limit(), trace);
         return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
     }
 
-    /** {@code condition} is given the index's columns. */
+    private Iterator<Row> scanned(TableState state, PageToken after, List<Column> columns, long limit, ReadTrace trace) {
+ return limit <= ShortScan.MOST_ROWS
+ ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, trace)
+ : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, trace);
+}
+
+/** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         warmth.noteLookup();
         KeptFetches fetches = new KeptFetches(readers);
@@ -157,7 +167,7 @@ public final class TableReader {
     /** Counts the rows that {@link #lookup} would return. */
     public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         ReadOptions addresses =
-                new ReadOptions(options.at(), null, options.limit(), options.after(), true, options.explain());
+                new ReadOptions(options.at(), null, options.limit(), options.after(), true, options.explain(), ReadOptions.Order.CHEAPEST);
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {
@@ -204,15 +214,25 @@ public final class TableReader {
             TableState state, String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
-        PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()));
-        return new Question(index, ranges, start, columns(state.schema(), options));
+        List<Column> columns = columns(state.schema(), options);
+if (options.order() == ReadOptions.Order.INDEX && index.layout() == Layout.HASH) {
+throw ErrorCode.INVALID.error("Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
+}
+boolean inIndexOrder = options.order() == ReadOptions.Order.INDEX
+|| (options.order() == ReadOptions.Order.CHEAPEST && index.covering() && CoveredRows.possible(index, state.schema(), columns));
+PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
+return new Question(index, ranges, start, columns);
     }
 
     private Iterator<Row> rows(
-            Question question, TableState state, long after, long limit, KeptFetches fetches, ReadTrace trace) {
+            Question question, TableState state, PageToken place, long limit, KeptFetches fetches, ReadTrace trace) {
         TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
-        boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
+        long after = place.lastAddress();
+if (place.lastKey() instanceof byte[] key) {
+return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
+}
+boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
         if (needsNoValues
                 && limit > MOST_KEYS_FETCHED
                 && state.tail().unsettledBy(view.instant())
@@ -223,7 +243,22 @@ public final class TableReader {
         return Lookup.rows(view, finder(view, question, trace), fetcher, trace, after, limit);
     }
 
-    private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
+    private Iterator<Row> inIndexOrder(Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadTrace trace) {
+Index index = ready(view.state().index(question.index().id()));
+boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
+if (covered) {
+trace.note(() -> "The index has all the columns, so no row is fetched");
+}
+OrderedLookup lookup = new OrderedLookup(
+new EntryFinder(view, index, question.ranges(), trace),
+covered ? new CoveredRows(view, index.spec(), question.columns())::of
+: OrderedLookup.fetchedBy(new RowFetcher(view, fetches, index.spec(), question.ranges(), question.columns(), trace)),
+covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
+trace, after, smallRunRows);
+return new ReadAhead(readers.scheduler(), Batches.AHEAD, lookup);
+}
+
+private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
         return new CandidateFinder(
                 view, ready(view.state().index(question.index().id())), question.ranges(), trace);
     }
@@ -261,14 +296,16 @@ public final class TableReader {
         return index;
     }
 
-    private static PageToken start(TableState state, ReadOptions options, int query) {
+    private static PageToken start(TableState state, ReadOptions options, int query, boolean inIndexOrder) {
         Long at = options.at();
         PageToken start = options.after() instanceof String page
                 ? PageToken.parse(page)
-                : new PageToken(at == null ? state.instant() : at, Address.BEFORE_ALL, query);
-        if (start.query() != query || (at != null && at != start.instant())) {
+                : PageToken.first(at == null ? state.instant() : at, query, inIndexOrder);
+// Where the order is free, it stays that of the first page.
+boolean reordered = options.order() != ReadOptions.Order.CHEAPEST && inIndexOrder != (start.lastKey() != null);
+        if (start.query() != query || reordered || (at != null && at != start.instant())) {
             throw ErrorCode.INVALID.error(
-                    "Invalid \"after\": it continues another table, index, condition or instant. Repeat the first request with it.");
+                    "Invalid \"after\": it continues another table, index, condition, order or instant. Repeat the first request with it.");
         }
         state.checkReadable(start.instant());
         return start;

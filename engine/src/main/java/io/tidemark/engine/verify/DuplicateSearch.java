@@ -64,7 +64,7 @@ public final class DuplicateSearch {
         }
         // Not before now, since an import that came after the build has only just got its runs.
         if (ranges.isEmpty()) {
-            ranges.addAll(EntryRange.divide(runs(state.index(index.id())).toList()));
+            ranges.addAll(EntryRange.divide(runs(state.index(index.id())).toList(), index.spec().covering()));
         }
         List<EntryRange> some =
                 ranges.stream().limit(workers == null ? 1 : RANGES_PER_TASK).toList();
@@ -81,7 +81,7 @@ public final class DuplicateSearch {
 
     private long countIn(List<EntryRange> some, TableState state, long[] files, @Nullable Surveyors workers) {
         EntrySurvey survey = EntrySurvey.of(
-                index.spec().layout(), EntrySurvey.runsOf(state.index(index.id()), files), some, files.length, true);
+                index.spec(), EntrySurvey.runsOf(state.index(index.id()), files), some, files.length, true);
         List<long[]> sharing = workers == null ? null : workers.take(survey).sharingAHash();
         if (sharing == null) {
             sharing = some.stream()

@@ -1,5 +1,7 @@
 package io.tidemark.engine.verify;
 
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
@@ -15,12 +17,12 @@ record EntryRange(Cut from, @Nullable Cut to) {
     private record Sample(Cut key, long entries) {}
 
     /** The ranges cover every possible key, and have about equally many of the runs' entries. */
-    static List<EntryRange> divide(List<Run> runs) {
+    static List<EntryRange> divide(List<Run> runs, boolean covering) {
         List<Sample> samples = new ArrayList<>();
         for (Shard shard : runs.stream().flatMap(run -> run.shards().stream()).toList()) {
             shard.samples()
                     .forEach(cut -> samples.add(new Sample(
-                            new Cut(cut.key(), 0),
+                            new Cut(covering ? CoveringKeys.withoutCarried(cut.key()) : cut.key(), 0),
                             shard.entries() / shard.samples().size())));
         }
         samples.sort(Comparator.comparing(Sample::key));
@@ -37,6 +39,10 @@ record EntryRange(Cut from, @Nullable Cut to) {
         }
         ranges.add(new EntryRange(from, null));
         return ranges;
+    }
+
+    KeyRange keys() {
+        return new KeyRange(from.key(), to == null ? null : to.key());
     }
 
     /** The run with only the shards that may have entries in this range. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.verify;
 
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.Readers;
@@ -11,11 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fingerprints the indexed columns of some files, and finds their dead rows.
+ * Fingerprints the entries that some files should have, and finds their dead rows.
  *
  * @param log the files are settled through its instant, which is the one that is verified
  */
-record FileSurvey(List<Column> columns, List<Column> keyColumns, List<DataFile> files, LoggedDeaths log)
+record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files, LoggedDeaths log)
         implements Survey<FileSurvey.Found> {
     /** @param dead the positions in each file */
     record Found(Fingerprints fingerprints, List<int[]> dead) {}
@@ -33,9 +34,7 @@ record FileSurvey(List<Column> columns, List<Column> keyColumns, List<DataFile> 
             int file = i;
             readers.scheduler().betweenSteps();
             dead.add(vectors.get(i).deadAt(log.through()).toArray());
-            readers.forEachKey(
-                    files.get(i),
-                    columns,
+            readers.forEachEntry(files.get(i), index,
                     (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
         }
         return new Found(found, dead);

@@ -78,8 +78,7 @@ public final class Verifier {
                                 : files.stream().mapToLong(DataFile::rows).sum());
         List<FileSurvey> surveys = files.stream()
                 .gather(Gatherers.windowFixed(FILES_PER_GROUP))
-                .map(group -> new FileSurvey(
-                        index.spec().columns(),
+                .map(group -> new FileSurvey(index.spec(),
                         view.state().schema().keyColumns(),
                         group,
                         LoggedDeaths.of(log, group).upTo(view.instant())))
@@ -117,9 +116,9 @@ public final class Verifier {
     private void readIndex() {
         List<Run> runs = EntrySurvey.runsOf(index, ids);
         Function<List<EntryRange>, EntrySurvey> surveyOf =
-                ranges -> EntrySurvey.of(index.spec().layout(), runs, ranges, files.size(), duplicates != null);
+                ranges -> EntrySurvey.of(index.spec(), runs, ranges, files.size(), duplicates != null);
         List<EntryRange> left =
-                takeWhileAlone(EntryRange.divide(runs), range -> takeHere(surveyOf.apply(List.of(range))));
+                takeWhileAlone(EntryRange.divide(runs, index.spec().covering()), range -> takeHere(surveyOf.apply(List.of(range))));
         if (workers != null) {
             int atOnce = atOnce(workers);
             List<EntrySurvey> surveys = left.stream()

@@ -321,8 +321,9 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         return state.instant();
     }
 
-    private void createIndex(String name, String column) {
-        long id = apply(new IndexPlanned(name, name, List.of(column), null, 0));
+    /** Only while the table has no file. */
+void createIndex(String name, String column, String... include) {
+        long id = apply(new IndexPlanned(name, name, List.of(column), null, 0, List.of(include)));
         apply(new BackfillDivided(id, List.of()));
         long cut = apply(new SegmentCut(id, 0, List.of()));
         apply(new RangeMerged(id, 0, cut, 0, List.of()));

@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeyBatchBuilder {
     private final List<Column> keyColumns;
     private final int[] positions;
-    private final KeyBuffer keys = new KeyBuffer();
+    private final KeyBuffer keys;
 
     /** Takes {@code keyColumns} from rows that hold {@code rowColumns}. */
     public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns) {
+        this(rowColumns, keyColumns, new KeyBuffer());
+    }
+
+    public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns, KeyBuffer keys) {
+        this.keys = keys;
         this.keyColumns = KeyEncoder.flat(keyColumns);
         List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
         this.positions = keyColumns.stream()

@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyBuffer {
     static final byte NULL = 0;
     static final byte PRESENT = 1;
-    private static final byte TERMINATOR = 0;
-    private static final byte ESCAPE = 1;
-    private static final int MAX_LONG_PRECISION = 18;
+    static final byte TERMINATOR = 0;
+    static final byte ESCAPE = 1;
+    static final int MAX_LONG_PRECISION = 18;
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -46,6 +46,14 @@ public final class KeyBuffer {
     private int[] offsets = new int[4];
     private int size;
     private int count;
+    private boolean signedZeros;
+
+    /** For values that are to be read back, and not compared. */
+    public static KeyBuffer keepingSignedZeros() {
+        KeyBuffer buffer = new KeyBuffer();
+        buffer.signedZeros = true;
+        return buffer;
+    }
 
     /** @param last whether this is the key's last column */
     public void put(Type type, @Nullable Object value, boolean last) {
@@ -100,12 +108,12 @@ public final class KeyBuffer {
 
     public void putFloat(float value, boolean last) {
         // Adding zero turns -0 into 0, and floatToIntBits gives all NaNs one pattern, above infinity.
-        int bits = Float.floatToIntBits(value + 0.0f);
+        int bits = Float.floatToIntBits(signedZeros ? value : value + 0.0f);
         putInt(bits < 0 ? bits ^ Integer.MAX_VALUE : bits, last);
     }
 
     public void putDouble(double value, boolean last) {
-        long bits = Double.doubleToLongBits(value + 0.0);
+        long bits = Double.doubleToLongBits(signedZeros ? value : value + 0.0);
         putLong(bits < 0 ? bits ^ Long.MAX_VALUE : bits, last);
     }
 
@@ -148,11 +156,11 @@ public final class KeyBuffer {
     }
 
     /** Appends a key of another buffer, as a part of the current key. */
-    public void putEncoded(KeyBuffer source, int index) {
-        int start = source.offsets[index];
-        int length = source.offsets[index + 1] - start;
+    public void putEncoded(KeyBatch source, int index) {
+        int start = source.offsets()[index];
+        int length = source.offsets()[index + 1] - start;
         reserve(length);
-        size = copy(source.bytes, start, length, bytes, size);
+        size = copy(source.bytes(), start, length, bytes, size);
     }
 
     /** Replaces the contents with keys made of the same-numbered keys of each part. */

@@ -9,14 +9,20 @@ public final class KeyLimit {
     private KeyLimit() {}
 
     public static KeyBatch check(KeyBatch keys) {
-        int[] offsets = keys.offsets();
-        for (int i = 0; i < keys.count(); i++) {
-            if (offsets[i + 1] - offsets[i] > MAX_BYTES) {
-                throw ErrorCode.TOO_LARGE.error("Cannot write a key of " + (offsets[i + 1] - offsets[i])
-                        + " bytes. Record keys and those of sorted indexes may have " + MAX_BYTES
-                        + ". A hash index takes any length.");
-            }
+        if (longest(keys) > MAX_BYTES) {
+            throw ErrorCode.TOO_LARGE.error("Cannot write a key of " + longest(keys)
+                    + " bytes. Record keys and those of sorted indexes may have " + MAX_BYTES
+                    + ". A hash index takes any length.");
         }
         return keys;
+    }
+
+    public static int longest(KeyBatch keys) {
+        int[] offsets = keys.offsets();
+        int longest = 0;
+        for (int i = 0; i < keys.count(); i++) {
+            longest = Math.max(longest, offsets[i + 1] - offsets[i]);
+        }
+        return longest;
     }
 }

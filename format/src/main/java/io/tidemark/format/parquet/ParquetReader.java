@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Allowance;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
@@ -30,7 +31,13 @@ public final class ParquetReader {
 
     /** {@link #readKeys} in two steps, for callers that read ahead. */
     public KeyScan keys(List<Column> columns) {
-        return new KeyScan(file, project(KeyEncoder.flat(columns)), columns);
+        return entries(columns, List.of());
+    }
+
+    /** The same, with each key followed by the values that a covering index carries. */
+    public KeyScan entries(List<Column> columns, List<Column> carried) {
+        List<Column> all = KeyEncoder.flat(Stream.concat(columns.stream(), carried.stream()).toList());
+        return new KeyScan(file, project(all), all, columns.size());
     }
 
     /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */

@@ -75,10 +75,10 @@ public final class PartLoader {
                 keySets.accept(
                         part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
             }
-            part.entries().forEach((index, shards) -> {
-                if (sidecar.unsorted().contains(index)) {
-                    byte[] section = sidecar.sections()
-                            .getOrDefault(index, sidecar.sections().get(Sidecar.KEYS));
+            table.indexes().forEach(index -> {
+List<Shard> shards = part.entries().get(index.id());
+if (shards != null && sidecar.unsorted().contains(Sidecar.sectionOf(index))) {
+byte[] section = sidecar.sections().getOrDefault(Sidecar.sectionOf(index), sidecar.sections().get(Sidecar.KEYS));
                     unsortedShards.accept(shards.get(0).slice(), Objects.requireNonNull(section));
                 }
             });
@@ -104,10 +104,11 @@ public final class PartLoader {
         }
         Map<Long, List<Shard>> entries = new TreeMap<>();
         for (IndexSpec index : table.indexes()) {
-            byte[] bytes = sidecar.sections().get(index.id());
-            boolean unsorted = sidecar.unsorted().contains(index.id());
+            long section = Sidecar.sectionOf(index);
+byte[] bytes = sidecar.sections().get(section);
+boolean unsorted = sidecar.unsorted().contains(section);
             if (data != null && bytes != null) {
-                Slice slice = Objects.requireNonNull(slices.get(index.id()));
+                Slice slice = Objects.requireNonNull(slices.get(section));
                 entries.put(
                         index.id(),
                         List.of(

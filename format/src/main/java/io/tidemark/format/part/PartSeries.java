@@ -52,7 +52,7 @@ public final class PartSeries {
                         Stream.of(table.schema().keyColumns()),
                         table.indexes().stream()
                                 .filter(index -> kind == PartKind.ROWS)
-                                .map(IndexSpec::columns))
+                                .map(IndexSpec::entryColumns))
                 .filter(columns -> !columns.isEmpty())
                 .forEach(columns -> keys.add(columns.stream()
                         .mapToInt(column -> ids.indexOf(column.id()))

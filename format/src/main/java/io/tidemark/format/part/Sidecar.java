@@ -1,5 +1,6 @@
 package io.tidemark.format.part;
 
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.ParquetSource;
@@ -19,11 +20,11 @@ import java.util.TreeSet;
  * section = id:i64 length:i32 bytes
  * </pre>
  *
- * Integers are little-endian. The section with id {@link #KEYS} is a key set; any other is a shard of the index with
- * that id. Sections carry their own checksums, because they are later read alone. Version 1 has nothing unsorted.
+ * Integers are little-endian. The section with id {@link #KEYS} is a key set; any other is a shard of an index; see
+ * {@link #sectionOf}. Sections carry their own checksums, because they are later read alone. Version 1 has nothing unsorted.
  *
  * @param dataSize 0 with no data file
- * @param unsorted the ids of the indexes whose entries are in row order. One with no section uses the key set's hashes.
+ * @param unsorted the sections whose entries are in row order. One with no section uses the key set's hashes.
  */
 record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> sections, Set<Long> unsorted) {
     static final long KEYS = -1;
@@ -32,6 +33,11 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
     private static final Envelope VERSION_2 = new Envelope("TMPT", 2);
     private static final int HEADER_BYTES = 20;
     private static final int SECTION_HEADER_BYTES = 12;
+
+    /** A writer that predates covering indexes takes one for a plain index, and its entries must not be used. */
+    static long sectionOf(IndexSpec index) {
+        return index.covering() ? KEYS - index.id() : index.id();
+    }
 
     Sidecar beside(ParquetSource data) {
         return new Sidecar(rows, data.size(), data.footerChecksum(), sections, unsorted);

@@ -1,5 +1,6 @@
 package io.tidemark.format.part;
 
+import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -38,6 +39,7 @@ final class SidecarBuilder {
     private final KeySetBuilder keySet = new KeySetBuilder();
     private final List<Long> recordKeyIndexes = new ArrayList<>();
     private final Map<Long, PartEntries> otherIndexes = new LinkedHashMap<>();
+    private final Map<Long, CoveringEntries> coveringIndexes = new LinkedHashMap<>();
     private int rows;
 
     SidecarBuilder(TableSpec table, PartKind kind, List<Column> input) {
@@ -48,7 +50,9 @@ final class SidecarBuilder {
         for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {
             if (table.hashesRecordKey(index)) {
                 recordKeyIndexes.add(index.id());
-            } else {
+} else if (index.covering()) {
+coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, MAX_KEY_BYTES));
+} else {
                 PartEntries entries = new PartEntries(index.layout());
                 otherIndexes.put(index.id(), entries);
                 addSection(index.id(), index.columns(), entries::add, entries::finish);
@@ -59,11 +63,16 @@ final class SidecarBuilder {
     void add(List<Object[]> batch) {
         rows += batch.size();
         keysByColumns.values().forEach(keys -> keys.add(batch));
+coveringIndexes.values().forEach(entries -> entries.add(batch));
     }
 
     /** Encodes the sections, of which a part with no rows has none. The result does not name a data file yet. */
     Sidecar finish(Scheduler scheduler) {
-        Set<Long> unsorted = new TreeSet<>();
+        coveringIndexes.forEach((id, covering) -> covering.collected().ifPresent(entries -> {
+otherIndexes.put(id, entries);
+sections.add(new Section(id, entries::finish));
+}));
+Set<Long> unsorted = new TreeSet<>();
         otherIndexes.forEach((id, entries) -> {
             if (!entries.sorted()) {
                 unsorted.add(id);
@@ -96,37 +105,16 @@ final class SidecarBuilder {
     }
 
     private final class Keys {
-        private final List<Column> columns;
-        private final int[] positions;
-        private final KeyBatchBuilder keys;
+        private final RowKeys keys;
         private final List<Consumer<KeyBatch>> sinks = new ArrayList<>();
         private long keyBytes;
 
         Keys(List<Column> columns) {
-            List<Integer> inputIds = input.stream().map(Column::id).toList();
-            this.positions = columns.stream()
-                    .mapToInt(column -> inputIds.indexOf(column.id()))
-                    .toArray();
-            this.columns = columns;
-            this.keys = new KeyBatchBuilder(columns, columns);
+            this.keys = new RowKeys(input, columns, new KeyBuffer());
         }
 
         void add(List<Object[]> batch) {
-            Object[] values = new Object[positions.length];
-            keys.clear();
-            for (Object[] row : batch) {
-                for (int i = 0; i < positions.length; i++) {
-                    // A column that was added after the writer began is null in its files.
-                    values[i] = positions[i] < 0 ? null : row[positions[i]];
-                }
-                try {
-                    keys.add(values);
-                } catch (TidemarkException e) {
-                    throw e.code()
-                            .error("In " + columns.stream().map(Column::name).toList() + ": " + e.getMessage(), e);
-                }
-            }
-            KeyBatch encoded = keys.batch();
+            KeyBatch encoded = keys.encode(batch);
             keyBytes += encoded.offsets()[encoded.count()];
             if (keyBytes > MAX_KEY_BYTES) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write a part with more than " + (MAX_KEY_BYTES >> 20)

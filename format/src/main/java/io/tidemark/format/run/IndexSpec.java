@@ -1,13 +1,67 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Since;
+import io.tidemark.format.key.CoveringKeys;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetReader;
+import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What it takes to write an index's entries. The id is the plan's instant, so it is never reused. */
-public record IndexSpec(long id, Layout layout, List<Column> columns) {
+/**
+ * What it takes to write an index's entries. The id is the plan's instant, so it is never reused.
+ *
+ * @param included null unless it is a covering index, which is always sorted
+ */
+public record IndexSpec(long id, Layout layout, List<Column> columns, @Since(1) @Nullable Included included) {
+    public IndexSpec(long id, Layout layout, List<Column> columns) {
+        this(id, layout, columns, null);
+    }
+
     /** Whether this index's keys are byte for byte those that commits carry. */
     public boolean encodesKeyOf(Schema schema) {
         return columns.stream().map(Column::id).toList().equals(schema.key());
+    }
+
+    public boolean covering() {
+        return included != null;
+    }
+
+    public List<Column> carried() {
+        return included == null ? List.of() : included.carried();
+    }
+
+    /** The indexed columns and then the carried ones. A column may be both. */
+    public List<Column> entryColumns() {
+        return Stream.concat(columns.stream(), carried().stream()).toList();
+    }
+
+    /** Whether entries give the exact values of all these columns. */
+    public boolean holds(List<Column> wanted) {
+        return wanted.stream().allMatch(column -> placeOf(column) >= 0);
+    }
+
+    /** The keys of a file's entries, in row order. */
+    public KeyScan entries(ParquetReader file) {
+        return file.entries(columns, carried());
+    }
+
+    /** What to look for in the runs, to find the entries of these keys. */
+    public List<KeyRange> entryRanges(List<KeyRange> keys) {
+        return covering() ? keys.stream().map(CoveringKeys::entriesIn).toList() : keys;
+    }
+
+    /** Where among the {@link #entryColumns} its exact value is, or -1. */
+    int placeOf(Column column) {
+        List<Column> all = entryColumns();
+        return IntStream.range(0, layout == Layout.SORTED ? all.size() : 0)
+                .filter(place -> all.get(place).id() == column.id()
+                        && (place >= columns.size() || !Included.hasSignedZero(column)))
+                .findFirst()
+                .orElse(-1);
     }
 }

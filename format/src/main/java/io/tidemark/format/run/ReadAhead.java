@@ -25,7 +25,7 @@ final class ReadAhead {
 
     private final Scheduler scheduler;
     private final ParquetFiles parquet;
-    private final List<Column> columns;
+    private final IndexSpec index;
     private final List<ParquetSource> files;
     private final int mostFilesInBatch;
     private final Deque<Batch> ahead = new ArrayDeque<>();
@@ -38,10 +38,10 @@ final class ReadAhead {
     /** Consecutive files that one thread opens. */
     private record Batch(CompletableFuture<List<KeyScan>> scans, long allowance) {}
 
-    ReadAhead(Scheduler scheduler, ParquetFiles parquet, List<Column> columns, List<ParquetSource> files) {
+    ReadAhead(Scheduler scheduler, ParquetFiles parquet, IndexSpec index, List<ParquetSource> files) {
         this.scheduler = scheduler;
         this.parquet = parquet;
-        this.columns = columns;
+        this.index = index;
         this.files = files;
         this.mostFilesInBatch = Math.max(1, files.size() / MAX_BATCHES);
     }
@@ -103,7 +103,7 @@ final class ReadAhead {
     }
 
     private KeyScan open(ParquetSource file, double bytesPerRow) {
-        return parquet.open(file).keys(columns).preload(allowance(file, bytesPerRow));
+        return index.entries(parquet.open(file)).preload(allowance(file, bytesPerRow));
     }
 
     private static long allowance(ParquetSource file, double bytesPerRow) {

@@ -25,6 +25,20 @@ public final class RunReader {
         }
     }
 
+    /** Takes an entry of a sorted run, whose key is {@code bytes[start, end)} until it returns. */
+    public interface KeyConsumer {
+        void accept(byte[] bytes, int start, int end, long fileId, int position);
+
+        /** As {@link HitConsumer#wants}, for the blocks of this key. */
+        default boolean wants(byte[] key, long fileId) {
+            return true;
+        }
+    }
+
+    private interface Wanted {
+        boolean test(byte[] key, long fileId);
+    }
+
     /** Takes an entry, with its key as a {@link KeyHash} in both layouts. */
     public interface EntryConsumer {
         void accept(long keyHash, long fileId, int position);
@@ -74,8 +88,23 @@ public final class RunReader {
                 layout,
                 run,
                 Span.of(layout, ranges),
-                hits::wants,
+                (key, fileId) -> hits.wants(fileId),
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
+    }
+
+    /** As {@link #find} in a sorted run, with the entries' keys. */
+    public int findKeys(Run run, List<KeyRange> ranges, KeyConsumer entries) {
+        return visit(Layout.SORTED, run, Span.of(Layout.SORTED, ranges), entries::wants, (block, entry, fileId, position) -> {
+            SortedBlock sorted = (SortedBlock) block;
+            int key = sorted.walkTo(entry);
+            entries.accept(sorted.keyBytes, sorted.keyOffsets[key], sorted.keyOffsets[key + 1], fileId, position);
+        });
+    }
+
+    /** The key that a search of a sorted run comes to after about that many blocks, or null if it ends before. */
+    public byte @Nullable [] reach(Run run, List<KeyRange> ranges, int blocks) {
+        return Reach.keyAfter(blocks, run, Span.of(Layout.SORTED, ranges),
+                shard -> ShardReader.open(store, cache, limits, Layout.SORTED, shard.address()).directory());
     }
 
     /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */
@@ -89,7 +118,7 @@ public final class RunReader {
                 layout,
                 run,
                 List.of(new Span(from, to)),
-                fileId -> true,
+                (key, fileId) -> true,
                 (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
     }
 
@@ -98,7 +127,7 @@ public final class RunReader {
         ShardReader.open(store, cache, limits, layout, shard.address());
     }
 
-    private int visit(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
+    private int visit(Layout layout, Run run, List<Span> spans, Wanted wanted, Visitor visitor) {
         List<Shard> shards = new ArrayList<>();
         for (Shard shard : run.shards()) {
             int span = firstEndingAfter(spans, shard.first());
@@ -188,13 +217,13 @@ public final class RunReader {
     private final class Walk {
         private final Run run;
         private final List<Span> spans;
-        private final LongPredicate wanted;
+        private final Wanted wanted;
         private final Visitor visitor;
         private final Block block;
         private long @Nullable [] fileStarts;
         private int blocks;
 
-        Walk(Layout layout, Run run, List<Span> spans, LongPredicate wanted, Visitor visitor) {
+        Walk(Layout layout, Run run, List<Span> spans, Wanted wanted, Visitor visitor) {
             this.wanted = wanted;
             this.run = run;
             this.spans = spans;
@@ -227,7 +256,7 @@ public final class RunReader {
             for (int file = Search.lastAtMost(starts, files, floor.ordinal());
                     file < files && starts[file] <= ceiling.ordinal();
                     file++) {
-                if (run.fileIds()[file] != Run.DROPPED && wanted.test(run.fileIds()[file])) {
+                if (run.fileIds()[file] != Run.DROPPED && wanted.test(floor.key(), run.fileIds()[file])) {
                     return true;
                 }
             }

@@ -42,7 +42,7 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        ReadAhead scans = new ReadAhead(scheduler, parquet, index.columns(), files);
+        ReadAhead scans = new ReadAhead(scheduler, parquet, index, files);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> scans.next().run(sink)))
@@ -60,7 +60,7 @@ public final class RunWriter {
         ExternalSort.FileKeys keys = new ExternalSort.FileKeys(
                 file.location(),
                 to - from,
-                sink -> parquet.open(file).keys(index.columns()).run(from, to, sink));
+                sink -> index.entries(parquet.open(file)).run(from, to, sink));
         return sort.extend(index.layout(), from, keys, newLocation);
     }
 }

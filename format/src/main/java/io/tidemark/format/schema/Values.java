@@ -1,5 +1,6 @@
 package io.tidemark.format.schema;
 
+import java.util.Arrays;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.math.BigDecimal;
@@ -26,6 +27,8 @@ public final class Values {
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern FINITE_TEXT =
             Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]++)?");
+
+    private static final char REPLACEMENT = '\uFFFD';
 
     private Values() {}
 
@@ -215,5 +218,17 @@ public final class Values {
     private static TidemarkException invalid(Type type, Object value, String problem) {
         return ErrorCode.INVALID.error(
                 "Invalid " + Types.name(type) + " '" + abbreviate(value.toString()) + "': " + problem);
+    }
+
+    /** Stored text. Throws {@link IllegalArgumentException} rather than replace a byte. */
+    public static String ofUtf8(byte[] bytes, int start, int length) {
+        String text = new String(bytes, start, length, StandardCharsets.UTF_8);
+        if (text.indexOf(REPLACEMENT) >= 0) {
+            byte[] again = text.getBytes(StandardCharsets.UTF_8);
+            if (!Arrays.equals(again, 0, again.length, bytes, start, start + length)) {
+                throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
+            }
+        }
+        return text;
     }
 }

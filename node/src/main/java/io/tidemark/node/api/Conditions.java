@@ -35,10 +35,10 @@ final class Conditions {
                     "Invalid lookup: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
         }
         return switch (kinds.getFirst()) {
-            case "equals" -> new Condition.In(List.<Object[]>of(whole(present(request, "equals"), columns)));
+            case "equals" -> new Condition.In(List.<Object[]>of(leading(present(request, "equals"), columns)));
             case "in" ->
                 new Condition.In(request.array("in").stream()
-                        .map(value -> whole(value, columns))
+                        .map(value -> leading(value, columns))
                         .toList());
             case "prefix" -> new Condition.Prefix(leading(present(request, "prefix"), columns));
             case "is_null" -> {
@@ -59,14 +59,6 @@ final class Conditions {
         return request.value(name)
                 .orElseThrow(() -> ErrorCode.INVALID.error(
                         "Invalid " + name + " null: no comparison matches null. Use \"is_null\": true."));
-    }
-
-    private static Object[] whole(JsonNode value, List<Column> columns) {
-        Object[] values = leading(value, columns);
-        if (values.length != columns.size()) {
-            throw wrongLength(value, columns);
-        }
-        return values;
     }
 
     /** Values for the first few columns. */
@@ -92,6 +84,6 @@ final class Conditions {
 
     private static TidemarkException wrongLength(JsonNode value, List<Column> columns) {
         return ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + ": the index is on "
-                + columns.stream().map(Column::name).toList() + ", so give an array with a value for each");
+                + columns.stream().map(Column::name).toList() + ", so give an array with a value for each, or for the first few");
     }
 }

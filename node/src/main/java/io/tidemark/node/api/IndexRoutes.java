@@ -53,13 +53,14 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object create(Exchange exchange) {
-        Fields request = exchange.fields("name", "columns", "layout", RATE);
+        Fields request = exchange.fields("name", "columns", "include", "layout", RATE);
         IndexPlanned plan = new IndexPlanned(
                 scheduler.uniqueName(),
                 request.text("name"),
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
-                request.integer(RATE, 1).orElse(NO_LIMIT));
+                request.integer(RATE, 1).orElse(NO_LIMIT),
+request.optionalTexts("include").orElse(null));
         long instant = Target.of(server, exchange).execute(new CreateIndex(plan));
         LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
         return view(exchange, plan.name());

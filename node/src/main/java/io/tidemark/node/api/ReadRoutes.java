@@ -84,8 +84,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 "at_time",
                 "columns",
                 "limit",
-                "after",
-                "count",
+                "after", "order", "count",
                 "addresses",
                 "explain");
         RowReply reply = new RowReply(exchange, scheduler);
@@ -172,7 +171,16 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 request.integer("limit", 0),
                 request.optionalText("after"));
         options = request.flag("addresses") ? options.withAddresses() : options;
-        return request.flag("explain") ? options.withExplain() : options;
+        options = request.optionalText("order").map(ReadRoutes::order).map(options::withOrder).orElse(options);
+return request.flag("explain") ? options.withExplain() : options;
+    }
+
+    private static ReadOptions.Order order(String name) {
+        return switch (name) {
+            case "index" -> ReadOptions.Order.INDEX;
+            case "address" -> ReadOptions.Order.ADDRESS;
+            default -> throw ErrorCode.INVALID.error("Invalid order '" + name + "': use index or address");
+        };
     }
 
     private static ReadOptions options(

@@ -349,6 +349,7 @@ paths:
               properties:
                 name: {type: string}
                 columns: {$ref: "#/components/schemas/Texts"}
+                include: {$ref: "#/components/schemas/Texts"}
                 layout: {type: string, enum: [sorted, hash]}
                 max_rows_per_second: {type: [integer, "null"], format: int64, minimum: 1}
       responses:
@@ -705,6 +706,7 @@ components:
       properties:
         name: {type: string}
         columns: {$ref: "#/components/schemas/Texts"}
+        include: {$ref: "#/components/schemas/Texts"}
         layout: {type: string, enum: [sorted, hash]}
         max_rows_per_second: {type: [integer, "null"], format: int64}
         state: {type: string, enum: [building, ready, failed]}
@@ -779,6 +781,7 @@ components:
         columns: {$ref: "#/components/schemas/Texts"}
         limit: {$ref: "#/components/schemas/Long"}
         after: {type: string, description: The next of an earlier reply}
+        order: {type: string, enum: [index, address]}
         count: {type: boolean}
         addresses: {type: boolean}
         explain: {type: boolean}

@@ -114,12 +114,7 @@ final class Auditor implements TableSource {
     private void lookUp(Index index, long at) {
         ifUsable(index, () -> {
             Question question = Question.random(dice, model, state.schema(), index);
-            Answer answer = reader.lookup(index.name(), columns -> question.condition(), ReadOptions.LATEST.withAt(at));
-            model.check(
-                    question,
-                    at,
-                    question::matches,
-                    Reply.drain(answer, () -> {}).rows());
+            question.check(model, Reply.drain(question.ask(reader, ReadOptions.LATEST.withAt(at)), () -> {}));
         });
     }
 

@@ -232,8 +232,8 @@ public final class Client {
         } else {
             checkFresh(floor, instant);
         }
-        if (question == null) {
-            oracle.model().check("a scan", instant, row -> true, rows);
+        Reply whole = new Reply(instant, rows, page.stats(), Optional.empty());
+if (question == null) { oracle.model().check("a scan", instant, row -> true, rows);
         } else {
             Violation.unless(
                     oracle.anyStateSince(
@@ -242,9 +242,9 @@ public final class Client {
                                     .filter(Index::ready)
                                     .isPresent()),
                     () -> "Index " + question.index() + " answered, and was not ready");
-            oracle.model().check(question, instant, question::matches, rows);
-        }
-        return new Reply(instant, rows, page.stats(), Optional.empty());
+            question.check(oracle.model(), whole);
+}
+return whole;
     }
 
     public void verify(String index) {
@@ -270,7 +270,7 @@ public final class Client {
             return Reply.drain(
                     question == null
                             ? reader.scan(options)
-                            : reader.lookup(question.index(), columns -> question.condition(), options),
+                            : question.ask(reader, options),
                     () -> {
                         if (dawdling.isPositive()) {
                             host.sleep(dawdling);

@@ -1,5 +1,8 @@
 package io.tidemark.simulation.model;
 
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
@@ -12,10 +15,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A lookup's condition, and the same condition as a plain test of a row. */
-public record Question(String index, List<Integer> positions, Condition condition) {
-    public static Question of(Schema schema, Index index, Condition condition) {
-        return new Question(index.name(), positionsOf(schema, index.spec().columns()), condition);
+/** A lookup, and the same condition as a plain test of a row. */
+public record Question(String index, List<Integer> positions, Condition condition, Manner manner) { public static Question of(Schema schema, Index index, Condition condition) {
+        return new Question(index.name(), positionsOf(schema, index.spec().columns()), condition, Manner.PLAIN);
     }
 
     public static List<Integer> positionsOf(Schema schema, List<Column> columns) {
@@ -48,14 +50,27 @@ public record Question(String index, List<Integer> positions, Condition conditio
                                 dice.nextBoolean() ? null : values.getLast());
             }
         }
-        return new Question(index.name(), positions, condition);
+        if (index.spec().layout() == Layout.SORTED && positions.size() > 1 && dice.chance(0.3)) {
+            condition = new Condition.In(values.stream().map(value -> Arrays.copyOf(value, dice.between(1, 2))).toList());
+        }
+        return new Question(index.name(), positions, condition, Manner.random(dice, schema, index.spec()));
+    }
+
+    public Answer ask(TableReader reader, ReadOptions options) {
+        return reader.lookup(index, _ -> condition, manner.applyTo(options));
+    }
+
+    /** Throws unless the reply has exactly the matching rows, in the manner that was asked for. */
+    public void check(TableModel model, Reply reply) {
+        model.check(this, reply.instant(), this::matches, manner::select, reply.rows());
+        manner.check(this, reply);
     }
 
     public boolean matches(List<@Nullable Object> row) {
         List<@Nullable Object> value = Cells.pick(row, positions);
         Object first = value.getFirst();
         return switch (condition) {
-            case Condition.In in -> in.values().stream().anyMatch(wanted -> Cells.equal(value, Arrays.asList(wanted)));
+            case Condition.In in -> in.values().stream().anyMatch(wanted -> Cells.equal(Arrays.asList(wanted), value));
             case Condition.Prefix prefix ->
                 first instanceof String text && text.startsWith(String.valueOf(prefix.leading()[0]));
             case Condition.Range range ->
@@ -73,7 +88,7 @@ public record Question(String index, List<Integer> positions, Condition conditio
             case Condition.Range range -> Arrays.toString(range.from()) + " to " + Arrays.toString(range.to());
             default -> condition;
         };
-        return "the lookup of " + asked + " in " + index;
+        return "the lookup of " + asked + " in " + index + manner;
     }
 
     private static int order(Object value, @Nullable Object @Nullable [] bound, int ifOpen) {

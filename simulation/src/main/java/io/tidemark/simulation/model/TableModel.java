@@ -1,5 +1,6 @@
 package io.tidemark.simulation.model;
 
+import java.util.function.UnaryOperator;
 import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,9 +113,13 @@ public final class TableModel {
     /** Throws unless the answer has exactly the rows that match at its instant, each as often as the model has it. */
     public void check(
             Object what, long instant, Predicate<List<@Nullable Object>> matches, List<List<@Nullable Object>> answer) {
+        check(what, instant, matches, row -> row, answer);
+    }
+
+    void check(Object what, long instant, Predicate<List<@Nullable Object>> matches, UnaryOperator<List<@Nullable Object>> select, List<List<@Nullable Object>> answer) {
         Map<List<@Nullable Object>, Integer> surplus = new LinkedHashMap<>();
         answer.forEach(row -> surplus.merge(row, 1, Integer::sum));
-        rowsAt(instant).stream().filter(matches).forEach(row -> surplus.merge(row, -1, Integer::sum));
+        rowsAt(instant).stream().filter(matches).map(select).forEach(row -> surplus.merge(row, -1, Integer::sum));
         surplus.values().removeIf(count -> count == 0);
         Violation.unless(
                 surplus.isEmpty(),

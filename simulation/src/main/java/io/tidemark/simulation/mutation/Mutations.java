@@ -116,7 +116,7 @@ final class Mutations {
                     "hash-lookup",
                     "A hash hit is confirmed before its row is returned",
                     "Return every candidate",
-                    new Edit("RowFetcher", "&& (hashed == null ||", "&& (true ||")),
+                    new Edit("RowFetcher", "if (hashed == null ||", "if (true ||")),
             new Mutation(
                     "hash-delete",
                     "A hash hit is confirmed before its row is deleted",
@@ -225,7 +225,7 @@ final class Mutations {
                     new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
 
     static final List<Mutation> ALL = Stream.of(
-                    TIMELINE, TABLES, SettlingMutations.ALL, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL)
+                    TIMELINE, TABLES, SettlingMutations.ALL, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL, EntryMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

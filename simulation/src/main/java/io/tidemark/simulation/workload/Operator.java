@@ -1,5 +1,8 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.engine.command.CreateIndex;
+import java.util.stream.Stream;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.AbortIndex;
@@ -87,10 +90,13 @@ final class Operator {
         // Settling uses this one, so it needs to be common.
         if (schema.keyed() && dice.chance(0.3)) {
             columns = schema.keyColumns().stream().map(Column::name).toList();
-            layout = Layout.HASH;
-        }
-        // The name says what the index is, so a question stays valid if it is dropped and built again.
-        client.plan(String.join("-", columns) + "." + layout, columns, layout, dice.among(0, 0, 5, 30));
+            layout = dice.among(Layout.HASH, Layout.HASH, Layout.SORTED);
+}
+        List<String> include = layout == Layout.SORTED && dice.chance(0.6)
+? Stream.of("serial", dice.oneOf(schema.columns()).name()).distinct().toList() : List.of();
+// The name says what the index is, so a question stays valid if it is dropped and built again.
+        String name = String.join("-", columns) + "." + layout + "." + String.join("-", include);
+client.execute(new CreateIndex(new IndexPlanned(client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include)));
     }
 
     private void alter(Index index) {

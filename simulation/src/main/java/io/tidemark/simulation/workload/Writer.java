@@ -1,5 +1,6 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
@@ -72,7 +73,7 @@ final class Writer {
             spec = client.table().spec();
         }
         TableSpec known = unaware && dice.nextBoolean()
-                ? new TableSpec(spec.id(), spec.instant(), spec.schema(), List.of())
+                ? new TableSpec(spec.id(), spec.instant(), spec.schema(), dice.nextBoolean() ? List.of() : asFirstReleaseSees(spec))
                 : spec;
         int count = dice.among(1, 1, 1, 2, 3);
         int files = unaware && dice.chance(0.3) ? dice.between(1, count) : 0;
@@ -107,5 +108,10 @@ final class Writer {
                 throw e;
             }
         }
+    }
+
+    /** A writer of release 0.1 ignores what an index includes. */
+    private static List<IndexSpec> asFirstReleaseSees(TableSpec table) {
+        return table.indexes().stream().map(index -> new IndexSpec(index.id(), index.layout(), index.columns())).toList();
     }
 }

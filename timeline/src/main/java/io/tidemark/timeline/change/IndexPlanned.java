@@ -1,5 +1,7 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.format.run.Included;
+import io.tidemark.core.Since;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
@@ -19,26 +21,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first locked step of a build. From here on every new file is covered or is debt.
  *
- * @param layout null for the default: hash on the record key, sorted elsewhere
+ * @param layout null for hash on the record key and sorted elsewhere; see {@link #withDefaultLayout}
  * @param maxRowsPerSecond 0 for no limit
+ * @param include null for none. With some the layout is sorted, since a hash index holds no values.
  */
 public record IndexPlanned(
         String requestId,
         String name,
         List<String> columns,
         @Nullable Layout layout,
-        long maxRowsPerSecond) implements Change {
+        long maxRowsPerSecond, @Since(1) @Nullable List<String> include) implements Change {
+    public IndexPlanned {
+        include = include == null || include.isEmpty() ? null : include;
+    }
+
+    public IndexPlanned(String requestId, String name, List<String> columns, @Nullable Layout layout, long maxRowsPerSecond) {
+        this(requestId, name, columns, layout, maxRowsPerSecond, null);
+    }
+
+    /**
+     * A record key of several columns is sorted by default, so that its first columns can be looked up. This is chosen before
+     * the record is written, because null means hash in records that are stored already.
+     */
+    public IndexPlanned withDefaultLayout() {
+        return layout == null && columns.size() > 1
+                ? new IndexPlanned(requestId, name, columns, Layout.SORTED, maxRowsPerSecond, include)
+                : this;
+    }
+
     @Override
     public Verdict decide(TableState state) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        if (columns.isEmpty() || new HashSet<>(columns).size() < columns.size()) {
-            throw ErrorCode.INVALID.error("Invalid columns " + columns + ": name at least one, and each only once");
-        }
-        for (String column : columns) {
-            if (state.schema().column(column).type().nested()) {
-                throw ErrorCode.INVALID.error("Cannot index column '" + column + "': it is nested");
-            }
+        check(state.schema(), columns, "index");
+        if (include != null) {
+            check(state.schema(), include, "include");
         }
         Index existing = state.findIndex(name).orElse(null);
         if (existing == null) {
@@ -54,20 +71,36 @@ public record IndexPlanned(
     @Override
     public void apply(Draft draft) {
         Schema schema = draft.header.schema();
-        List<Column> indexed = columns.stream()
-                .map(schema::column)
-                .map(column -> draft.following == null ? column : Following.indexed(column))
-                .toList();
+        List<Column> indexed = held(draft, columns);
+        Included included = include == null ? null : Included.of(indexed, held(draft, include), schema.keyColumns());
 
-        Layout chosen = Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
+        Layout chosen = included != null ? Layout.SORTED : Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
         IndexPlan plan = new IndexPlan(
                 name,
-                new IndexSpec(draft.instant, chosen, indexed),
+                new IndexSpec(draft.instant, chosen, indexed, included),
                 requestId,
                 draft.timeMillis,
                 draft.files.nextId(),
                 draft.files.stored().rows());
         draft.indexes = draft.indexes.plus(draft.instant, Index.planned(plan, maxRowsPerSecond));
         draft.note(Event.Kind.PLAN, name, draft.files.stored().files(), plan.rows());
+    }
+
+    private static void check(Schema schema, List<String> names, String use) {
+        if (names.isEmpty() || new HashSet<>(names).size() < names.size()) {
+            throw ErrorCode.INVALID.error("Invalid columns " + names + ": name at least one, and each only once");
+        }
+        for (String name : names) {
+            if (schema.column(name).type().nested()) {
+                throw ErrorCode.INVALID.error("Cannot " + use + " column '" + name + "': it is nested");
+            }
+        }
+    }
+
+    private static List<Column> held(Draft draft, List<String> names) {
+        return names.stream()
+                .map(draft.header.schema()::column)
+                .map(column -> draft.following == null ? column : Following.indexed(column))
+                .toList();
     }
 }

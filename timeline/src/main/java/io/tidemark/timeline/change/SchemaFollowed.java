@@ -1,5 +1,7 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
@@ -12,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Takes over the source's columns. An index fails with a dropped column, and is built again if its keys change. */
+/** Takes over the source's columns. An index fails if a column of its key is dropped, and is built again if its keys change. */
 public record SchemaFollowed(Schema schema) implements Change {
     @Override
     public Verdict decide(TableState state) {
@@ -28,38 +30,53 @@ public record SchemaFollowed(Schema schema) implements Change {
     }
 
     private void adapt(Draft draft, Index index) {
-        List<Column> columns = new ArrayList<>();
-        for (Column old : index.spec().columns()) {
-            Optional<Column> now = schema.columns().stream()
-                    .filter(column -> column.id() == old.id() && !column.type().nested())
-                    .findFirst();
-            if (now.isEmpty()) {
+        IndexSpec old = index.spec();
+        for (Column column : old.columns()) {
+            if (now(column).isEmpty()) {
                 draft.skipTo(draft.instant + 1);
-                new IndexFailed(index.id(), "The source has dropped the column '" + old.name() + "'").apply(draft);
+                new IndexFailed(index.id(), "The source has dropped the column '" + column.name() + "'").apply(draft);
                 return;
             }
-            columns.add(Following.indexed(now.get()));
         }
-        if (typesOf(columns).equals(typesOf(index.spec().columns()))) {
-            draft.updateIndex(index.id(), renamed -> renamed.withColumns(columns));
+        // A dropped column keeps its place in the entries, where new files give it null.
+        Included included = old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
+        IndexSpec adapted = new IndexSpec(old.id(), old.layout(), now(old.columns()), included);
+        if (typesOf(adapted).equals(typesOf(old))) {
+            draft.updateIndex(index.id(), renamed -> renamed.withSpec(adapted));
         } else {
-            rebuild(draft, index, columns);
+            rebuild(draft, index);
         }
     }
 
     /** Under a new id, so that no run with the old keys can still be recorded for it. */
-    private static void rebuild(Draft draft, Index old, List<Column> columns) {
+    private void rebuild(Draft draft, Index old) {
         draft.indexes = draft.indexes.minus(old.id());
         draft.skipTo(draft.instant + 1);
-        List<String> names = columns.stream().map(Column::name).toList();
-        new IndexPlanned(old.plan().requestId(), old.name(), names, old.spec().layout(), old.maxRowsPerSecond())
+        IndexSpec spec = old.spec();
+        List<String> include = spec.included() instanceof Included some ? namesNow(some.askedColumns()) : null;
+        new IndexPlanned(old.plan().requestId(), old.name(), namesNow(spec.columns()), spec.layout(), old.maxRowsPerSecond(), include)
                 .apply(draft);
         draft.updateIndex(
                 draft.instant,
                 planned -> planned.with(new Index.LockTimes(old.lockTimes().planMillis(), null)));
     }
 
-    private static List<Type> typesOf(List<Column> columns) {
-        return columns.stream().map(Column::type).toList();
+    private Optional<Column> now(Column old) {
+        return schema.columns().stream()
+                .filter(column -> column.id() == old.id() && !column.type().nested())
+                .findFirst()
+                .map(Following::indexed);
+    }
+
+    private List<Column> now(List<Column> old) {
+        return old.stream().map(column -> now(column).orElse(column)).toList();
+    }
+
+    private List<String> namesNow(List<Column> old) {
+        return old.stream().flatMap(column -> now(column).stream()).map(Column::name).toList();
+    }
+
+    private static List<Type> typesOf(IndexSpec index) {
+        return index.entryColumns().stream().map(Column::type).toList();
     }
 }

@@ -104,10 +104,10 @@ public record Index(
     }
 
     /** For columns that give the same keys. */
-    public Index withColumns(List<Column> renamed) {
+    public Index withSpec(IndexSpec renamed) {
         IndexPlan changed = new IndexPlan(
                 name(),
-                new IndexSpec(id(), spec().layout(), renamed),
+                renamed,
                 plan.requestId(),
                 plan.timeMillis(),
                 plan.fileIds(),

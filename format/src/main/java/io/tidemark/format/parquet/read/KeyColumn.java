@@ -1,5 +1,7 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.format.key.KeyBatch;
+import java.util.function.Supplier;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
@@ -12,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyColumn {
     private final FieldReader reader;
     private final boolean last;
-    private final KeyBuffer keys = new KeyBuffer();
+    private final KeyBuffer keys;
     /** The encoded dictionary, or the one key of a constant. */
-    private final KeyBuffer known = new KeyBuffer();
+    private final KeyBuffer known;
 
     private int longestKnown;
     private @Nullable PlainValues knownDictionary;
@@ -23,7 +25,9 @@ final class KeyColumn {
     private int value;
     private int count;
 
-    KeyColumn(Type type, FieldReader reader, boolean last) {
+    KeyColumn(Type type, FieldReader reader, boolean last, Supplier<KeyBuffer> buffers) {
+        this.keys = buffers.get();
+        this.known = buffers.get();
         this.reader = reader;
         this.last = last;
         if (reader instanceof FieldReader.Constant constant) {
@@ -55,8 +59,9 @@ final class KeyColumn {
     KeyBuffer encode(int rows) {
         keys.clear();
         if (pages == null) {
-            for (int i = 0; i < rows; i++) {
-                keys.putEncoded(known, 0);
+            KeyBatch constant = known.batch();
+ for (int i = 0; i < rows; i++) {
+ keys.putEncoded(constant, 0);
                 keys.endKey();
             }
             return keys;

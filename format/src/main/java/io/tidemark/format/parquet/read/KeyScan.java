@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.schema.Column;
@@ -16,12 +17,18 @@ public final class KeyScan {
 
     private final GroupScan groups;
     private final List<KeyColumn> columns = new ArrayList<>();
+    private final int keyColumns;
     private final KeyBuffer joined = new KeyBuffer();
+    private final KeyBuffer joinedCarried = new KeyBuffer();
+    private final CoveringKeys covering = new CoveringKeys();
 
-    public KeyScan(OpenFile file, Projection projection, List<Column> keyColumns) {
+    /** @param keyColumns how many of the columns make the key. With more, it gives {@link CoveringKeys}. */
+    public KeyScan(OpenFile file, Projection projection, List<Column> projected, int keyColumns) {
+        this.keyColumns = keyColumns;
         this.groups = new GroupScan(file, projection, file.stored().heapRoom());
-        for (int i = 0; i < keyColumns.size(); i++) {
-            columns.add(new KeyColumn(keyColumns.get(i).type(), projection.reader(i), i == keyColumns.size() - 1));
+        for (int i = 0; i < projected.size(); i++) {
+            columns.add(new KeyColumn(projected.get(i).type(), projection.reader(i), i == keyColumns - 1 || i == projected.size() - 1,
+            i < keyColumns ? KeyBuffer::new : KeyBuffer::keepingSignedZeros));
         }
     }
 
@@ -66,15 +73,23 @@ public final class KeyScan {
                     rows = Math.min(rows, column.available(BATCH_BYTES));
                 }
                 consumer.accept(
-                        columns.size() == 1 ? columns.get(0).encode(rows).batch() : join(rows));
+                        encode(rows));
                 left -= rows;
             }
         }
         groups.release();
     }
 
-    private KeyBatch join(int rows) {
-        joined.join(columns.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new));
-        return joined.batch();
+    private KeyBatch encode(int rows) {
+        KeyBatch keys = join(columns.subList(0, keyColumns), rows, joined);
+        return keyColumns == columns.size() ? keys : covering.join(keys, join(columns.subList(keyColumns, columns.size()), rows, joinedCarried));
+    }
+
+    private static KeyBatch join(List<KeyColumn> parts, int rows, KeyBuffer target) {
+        if (parts.size() == 1) {
+            return parts.get(0).encode(rows).batch();
+        }
+        target.join(parts.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new));
+        return target.batch();
     }
 }

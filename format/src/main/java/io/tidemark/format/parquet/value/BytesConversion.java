@@ -1,8 +1,8 @@
 package io.tidemark.format.parquet.value;
 
+import io.tidemark.format.schema.Values;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.page.PlainValues;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Text and binary, whose keys are their stored bytes. */
@@ -10,21 +10,10 @@ enum BytesConversion implements Conversion {
     TEXT,
     BINARY;
 
-    private static final char REPLACEMENT = '\uFFFD';
 
     @Override
     public Object value(byte[] bytes, int start, int length) {
-        if (this == BINARY) {
-            return Arrays.copyOfRange(bytes, start, start + length);
-        }
-        String text = new String(bytes, start, length, StandardCharsets.UTF_8);
-        if (text.indexOf(REPLACEMENT) >= 0) {
-            byte[] again = text.getBytes(StandardCharsets.UTF_8);
-            if (!Arrays.equals(again, 0, again.length, bytes, start, start + length)) {
-                throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
-            }
-        }
-        return text;
+        return this == BINARY ? Arrays.copyOfRange(bytes, start, start + length) : Values.ofUtf8(bytes, start, length);
     }
 
     @Override

@@ -1,0 +1,90 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.TableView;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the live rows that match a condition in the order of a sorted index, a window of entries at a time. */
+final class OrderedLookup implements ReadAhead.Reads {
+    /** A window holds up to twice this, and the batches that are under way may hold on to one more. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    /** A small run size in the settings gives small windows too, so that tests with few rows meet many. */
+    private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 16;
+
+    private static final int FIRST_BLOCKS = 32;
+    private static final int ROWS_PER_BLOCK = 256;
+    private static final int MOST_BLOCKS = 4096;
+
+    private final EntryFinder finder;
+    private final Function<List<Entry>, List<Row>> liveRows;
+    private final Batches batches;
+    private final ReadTrace trace;
+    private final long windowBytes;
+    private @Nullable Entry searchedThrough;
+    private int blocks;
+    private List<Entry> entries = List.of();
+    private int next;
+
+    OrderedLookup(EntryFinder finder, Function<List<Entry>, List<Row>> liveRows, Batches batches, ReadTrace trace, Entry after, long smallRunRows) {
+        this.finder = finder;
+        this.liveRows = liveRows;
+        this.batches = batches;
+        this.trace = trace;
+        this.searchedThrough = after;
+        this.windowBytes = Math.min(WINDOW_BYTES, WINDOW_BYTES_PER_SMALL_RUN_ROW * smallRunRows);
+        this.blocks = (int) Math.min(FIRST_BLOCKS, 2 + batches.limit() / ROWS_PER_BLOCK);
+    }
+
+    /** For columns that the entries lack: fetches a batch in address order, and puts it back into the entries'. */
+    static Function<List<Entry>, List<Row>> fetchedBy(RowFetcher fetcher) {
+        return batch -> {
+            Map<Long, Row> live = fetcher.fetch(batch.stream().mapToLong(Entry::address).sorted().toArray()).stream()
+                    .collect(Collectors.toMap(Row::address, row -> row));
+            return batch.stream()
+                    .filter(entry -> live.containsKey(entry.address()))
+                    .map(entry -> new Row(entry.address(), Objects.requireNonNull(live.get(entry.address())).values(), entry.key()))
+                    .toList();
+        };
+    }
+
+    @Override
+    public @Nullable Supplier<Iterator<Row>> next(boolean early) {
+        if (early && (batches.pastLimit() || next == entries.size())) {
+            return null;
+        }
+        while (next == entries.size()) {
+            if (searchedThrough == null) {
+                return null;
+            }
+            nextWindow(searchedThrough);
+        }
+        int first = next;
+        next = batches.endOfNext(first, entries.size(), i -> entries.get(i).address());
+        List<Entry> batch = entries.subList(first, next);
+        return () -> liveRows.apply(batch).iterator();
+    }
+
+    private void nextWindow(Entry after) {
+        EntryWindow window = new EntryWindow(after, windowBytes);
+        entries = finder.fill(window, blocks);
+        trace.foundCandidates(entries.size());
+        next = 0;
+        searchedThrough = window.ceiling();
+        // What a window has no room for is read again, and a nearly empty one costs as many requests as a full one.
+        if (window.fullness() >= 1) {
+            blocks = Math.max(1, blocks / 2);
+        } else if (window.fullness() < 0.5) {
+            blocks = Math.min(MOST_BLOCKS, blocks * 2);
+        }
+    }
+}

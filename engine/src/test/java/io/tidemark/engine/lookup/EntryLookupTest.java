@@ -1,0 +1,107 @@
+package io.tidemark.engine.lookup;
+
+import static io.tidemark.engine.lookup.ReadOptions.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.verify.Verification;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Answers that come from an index's entries or in their order, at sizes that take many blocks and windows. */
+class EntryLookupTest {
+    private static final ReadOptions IN_ORDER = LATEST.withOrder(ReadOptions.Order.INDEX);
+    private static final Condition ALL = new Condition.Range(null, null);
+
+    private final HandDrivenTable table = new HandDrivenTable();
+    private final TableReader reader = table.reader;
+
+    @AfterEach
+    void stop() {
+        table.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"by_postcode", "covering"})
+    void aLargeAnswerKeepsItsOrderWhenCleanupTakesItsRuns(String index) {
+        table.createIndex("covering", "postcode", "version");
+        for (int file = 0; file < 3; file++) {
+            table.upsert(rows(file * 60_000, file * 60_000 + 70_000, file));
+        }
+        Answer answer = reader.lookup(index, _ -> ALL, IN_ORDER);
+        List<List<Object>> seen = new ArrayList<>(List.of(Arrays.asList(answer.next())));
+        table.settle();
+        table.mergeRuns();
+        table.clean(answer.instant());
+        seen.addAll(drain(answer));
+
+        List<String> postcodes = seen.stream().map(row -> (String) row.get(1)).toList();
+        assertThat(postcodes.equals(postcodes.stream().sorted().toList())).isTrue();
+        assertThat(byId(seen).equals(byId(table.modelAt(answer.instant())))).isTrue();
+        assertThat(answer.stats().dataReads() == 0).isEqualTo(index.equals("covering"));
+    }
+
+    @Test
+    void aFirstPageReadsFewBlocks() {
+        table.createIndex("covering", "postcode", "version");
+        table.upsert(rows(0, 100_000, 0));
+
+        Answer page = reader.lookup("covering", _ -> ALL, LATEST.withLimit(10));
+
+        assertThat(drain(page)).hasSize(10);
+        assertThat(page.stats().indexReads()).isLessThan(5);
+    }
+
+    @Test
+    void aShortScanFetchesOnlyWhatItNeeds() {
+        table.upsert(rows(0, 20_000, 0));
+        table.upsert(rows(0, 5, 1));
+
+        Answer page = reader.scan(LATEST.withLimit(10));
+
+        assertThat(drain(page).stream().map(List::getFirst))
+                .isEqualTo(IntStream.range(5, 15).mapToObj(i -> "id" + i).toList());
+        assertThat(page.stats().dataReads()).isBetween(1L, 3L);
+        assertThat(reader.scan(LATEST.withLimit(1).withAfter(page.nextPage().orElseThrow())).next()[0])
+                .isEqualTo("id15");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verifyChecksIncludedValuesAndSeesDuplicateKeysBehindThem(boolean onWorkers) {
+        table.hasWorkers = onWorkers;
+        table.createIndex("covering", "id", "version");
+        table.firstImport(
+                List.of(new Object[] {"a", "A", 1L}, new Object[] {"a", "A", 2L}, new Object[] {"b", "B", 3L}),
+                List.of(new Object[] {"a", "A", 1L}, new Object[] {"a", "A", 2L}, new Object[] {"b", "B", 4L}));
+
+        Verification found = reader.verify("covering", null);
+
+        assertThat(found.exact()).isFalse();
+        assertThat(found.duplicateKeys()).isEqualTo(1);
+        assertThat(reader.verify("by_id", null).exact()).isTrue();
+    }
+
+    /** Half of them have one postcode, which is more than a window holds. */
+    private static Object[][] rows(int from, int to, long version) {
+        return IntStream.range(from, to)
+                .mapToObj(i -> new Object[] {"id" + i, i % 2 == 0 ? "P5" : "P" + i % 1001, version})
+                .toArray(Object[][]::new);
+    }
+
+    private static List<List<Object>> byId(List<List<Object>> rows) {
+        return rows.stream().sorted(Comparator.comparing(row -> (String) row.getFirst())).toList();
+    }
+
+    private static List<List<Object>> drain(Answer answer) {
+        List<List<Object>> rows = new ArrayList<>();
+        answer.forEachRemaining(row -> rows.add(Arrays.asList(row)));
+        return rows;
+    }
+}

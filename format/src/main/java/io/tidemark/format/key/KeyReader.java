@@ -1,0 +1,93 @@
+package io.tidemark.format.key;
+
+import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Reads back, one at a time, the values that a {@link KeyBuffer} has made one key of. */
+public final class KeyReader {
+    private final byte[] bytes;
+    private final ByteBuffer rest;
+
+    public KeyReader(byte[] key) {
+        this.bytes = key;
+        this.rest = ByteBuffer.wrap(key);
+    }
+
+    /** Throws {@link IllegalArgumentException} for text that is not UTF-8. */
+    public @Nullable Object next(Type type, boolean last) {
+        if (last ? !rest.hasRemaining() : rest.get() == KeyBuffer.NULL) {
+            return null;
+        }
+        if (type instanceof Type.Decimal decimal) {
+            return decimal(decimal);
+        }
+        return switch ((Type.Primitive) type) {
+            case STRING -> {
+                byte[] text = last ? remainder() : unescaped();
+                yield Values.ofUtf8(text, 0, text.length);
+            }
+            case BINARY -> last ? remainder() : unescaped();
+            case LONG -> Long.valueOf(nextLong());
+            case INT -> Integer.valueOf(nextInt());
+            case DOUBLE -> {
+                long bits = nextLong();
+                yield Double.valueOf(Double.longBitsToDouble(bits < 0 ? bits ^ Long.MAX_VALUE : bits));
+            }
+            case FLOAT -> {
+                int bits = nextInt();
+                yield Float.valueOf(Float.intBitsToFloat(bits < 0 ? bits ^ Integer.MAX_VALUE : bits));
+            }
+            case BOOLEAN -> Boolean.valueOf(rest.get() != 0);
+            case DATE -> LocalDate.ofEpochDay(nextInt());
+            case TIMESTAMP -> Micros.toDateTime(nextLong());
+            case TIMESTAMPTZ -> Micros.toInstant(nextLong());
+            case UUID -> new UUID(rest.getLong(), rest.getLong());
+        };
+    }
+
+    private int nextInt() {
+        return rest.getInt() ^ Integer.MIN_VALUE;
+    }
+
+    private long nextLong() {
+        return rest.getLong() ^ Long.MIN_VALUE;
+    }
+
+    private BigDecimal decimal(Type.Decimal type) {
+        if (type.precision() <= KeyBuffer.MAX_LONG_PRECISION) {
+            return BigDecimal.valueOf(nextLong(), type.scale());
+        }
+        byte[] digits = new byte[2 * Long.BYTES];
+        rest.get(digits);
+        digits[0] ^= Byte.MIN_VALUE;
+        return new BigDecimal(new BigInteger(digits), type.scale());
+    }
+
+    private byte[] remainder() {
+        int start = rest.position();
+        return Arrays.copyOfRange(bytes, bytes[start] == 0 ? start + 1 : start, bytes.length);
+    }
+
+    private byte[] unescaped() {
+        int start = rest.position();
+        int end = start;
+        while (bytes[end] != KeyBuffer.TERMINATOR) {
+            end++;
+        }
+        rest.position(end + 1);
+        byte[] value = new byte[end - start];
+        int length = 0;
+        for (int at = start; at < end; at++) {
+            value[length++] = bytes[at] == KeyBuffer.ESCAPE ? (byte) (bytes[++at] - 1) : bytes[at];
+        }
+        return length == value.length ? value : Arrays.copyOf(value, length);
+    }
+}

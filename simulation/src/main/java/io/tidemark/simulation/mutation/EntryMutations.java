@@ -1,0 +1,40 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules of lookups that are answered from an index's entries, or in their order. */
+final class EntryMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "covered-key",
+                    "An entry's record key is checked against the tail and the deaths in doubt",
+                    "Take such an entry for live",
+                    new Edit("CoveredRows", "row.check().needsKey(row.position())", "false")),
+            new Mutation(
+                    "covered-last-write",
+                    "The entry of a key's last write is looked for in the debt too",
+                    "Look only in the runs",
+                    new Edit("EntryFinder", ".filter(index.coverage().debt()::contains)", ".limit(0)")),
+            new Mutation(
+                    "covered-old-writer",
+                    "Entries from a writer that knows nothing of included columns are not used",
+                    "Use them",
+                    new Edit("Sidecar", "index.covering() ? KEYS - index.id() : index.id()", "index.id()")),
+            new Mutation(
+                    "entry-displaced",
+                    "Only an upsert displaces a key's earlier entries",
+                    "Let any later file do so",
+                    new Edit("EntryFinder", "view.hasUpserts(Address.fileId(address))", "true")),
+            new Mutation(
+                    "entry-window",
+                    "A full window of entries is followed by one that starts after its last entry",
+                    "Start after its last key",
+                    new Edit("EntryWindow", "ceiling = entries.getLast();", "ceiling = Entry.endOf(entries.getLast().key());")),
+            new Mutation(
+                    "leading-equality",
+                    "An equality on an index's first columns finds only whole values",
+                    "Leave out the value's terminator",
+                    new Edit("KeyEncoder", ": KeyRange::startingWith", ": key -> KeyRange.startingWith(Arrays.copyOf(key, key.length - 1))")));
+
+    private EntryMutations() {}
+}
