@@ -119,6 +119,18 @@ class JudgeTest(unittest.TestCase):
     def test_every_promise_has_a_doctored_record(self) -> None:
         self.assertEqual(set(Promise), {promise for *_, promise in DOCTORED.values()})
 
+    def test_a_covered_lookup_fetches_nothing_and_ascends(self) -> None:
+        sample = Sample()
+        sample.calls["plan"].request = {"name": "i", "columns": ["postcode"], "include": ["stamp"]}
+        sample.calls["prefix"].request = {"from": "E", "columns": ["postcode", "stamp"]}
+        low, high = ([None, None, row[2], None, row[4]] for row in (HELD, A3))
+        sample.doctor("prefix", rows(8, low, high))
+        self.assert_passes(sample)
+        sample.doctor("prefix", rows(8, high, low))
+        self.assertIn(Promise.ONE_ORDER, sample.verdict().violations)
+        sample.doctor("prefix", rows(8, low, high) | {"stats": {"files_scanned": 0, "data_reads": 1}})
+        self.assertIn(Promise.INDEX_ANSWERS, sample.verdict().violations)
+
     def test_an_unknown_commit_may_appear_whole(self) -> None:
         sample = Sample()
         sample.doctor("last scan", rows(13, A3, C1, HELD, DOUBT1, DOUBT2))

@@ -22,6 +22,7 @@ class Answer:
 
     pages: list[Call]
     matches: Callable[[Row], bool]
+    ordered_by: Build | None = None
 
     @property
     def instant(self) -> int:
@@ -38,9 +39,12 @@ def judge_answers(
     answers = list(_answers([call for call in calls if call.kind == "scan"], []))
     for build in builds:
         lookups = [call for call in build.calls if call.kind == "lookup"]
-        answers += _answers(lookups, [ALL_COLUMNS.index(name) for name in build.columns])
+        for answer in _answers(lookups, [ALL_COLUMNS.index(name) for name in build.columns]):
+            _judge_use_of_entries(answer, build, definition["key"], verdict)
+            answers.append(answer)
     answers.sort(key=lambda answer: answer.instant)
-    _judge_order([answer for answer in answers if answer.pages[0].kind == "lookup"], verdict)
+    for order in [None, *builds]:
+        _judge_order([one for one in answers if one.pages[0].kind == "lookup" and one.ordered_by is order], verdict)
 
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]
     doubtful = _place_by_first_sighting([commit for commit in commits if commit.in_doubt], answers)
@@ -70,6 +74,23 @@ def _answers(reads: list[Call], positions: list[int]) -> Iterator[Answer]:
             chains[call.note.get("chain", call.line)].append(call)
     for pages in chains.values():
         yield Answer(pages, matcher(pages[0].request, positions))
+
+
+def _judge_use_of_entries(answer: Answer, build: Build, key: list[str], verdict: Verdict) -> None:
+    """Also notes whether the answer is in the index's order, as a covered one is unasked."""
+    first = answer.pages[0]
+    chosen = set(first.request.get("columns", ALL_COLUMNS))
+    counts = bool(first.request.get("count"))
+    covered = bool(build.include) and (counts or chosen <= {*build.columns, *build.include, *key})
+    if covered:
+        fetches = sum(page.reply.get("stats", {}).get("data_reads", 0) for page in answer.pages)
+        verdict.require(Promise.INDEX_ANSWERS, fetches == 0, first, "made", fetches, "fetches")
+    if covered or first.request.get("order") == "index":
+        answer.ordered_by = build
+        positions = [ALL_COLUMNS.index(name) for name in build.columns]
+        values = [[(row[position] is not None, row[position]) for position in positions] for row in answer.rows]
+        if chosen >= set(build.columns):
+            verdict.require(Promise.ONE_ORDER, values == sorted(values), first, "gave its values out of order")
 
 
 def _place_by_first_sighting(commits: list[Commit], answers: list[Answer]) -> list[tuple[float, Commit]]:

@@ -15,6 +15,7 @@ class Build:
 
     name: str
     columns: list[str]
+    include: list[str]
     calls: list[Call]
     name_reused: float
 
@@ -42,7 +43,8 @@ def gather_builds(calls: list[Call]) -> list[Build]:
         creation = min(own, key=lambda call: call.start)
         name = creation.request["name"]
         reused = name_reused.get(name, inf)
-        builds.append(Build(name, creation.request["columns"], [call for call in own if call.end < reused], reused))
+        columns, include = creation.request["columns"], creation.request.get("include", [])
+        builds.append(Build(name, columns, include, [call for call in own if call.end < reused], reused))
         name_reused[name] = creation.start
     return builds
 

@@ -33,6 +33,10 @@ def matcher(request: Json, positions: list[int]) -> Callable[[Row], bool]:
         return lambda row: True
     if request.get("is_null"):
         return lambda row: row[positions[0]] is None
+    if len(positions) > 1 and ("equals" in request or "in" in request):
+        leads = {tuple(value) for value in request.get("in") or [request["equals"]]}
+        ends = range(1, len(positions) + 1)
+        return lambda row: any(tuple(row[position] for position in positions[:end]) in leads for end in ends)
     test = _test(request)
     if len(positions) == 1:
         return lambda row: (value := row[positions[0]]) is not None and test(value)

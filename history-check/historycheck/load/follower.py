@@ -111,7 +111,9 @@ class Follower:
         while client.rest(1):
             column, layout = client.random.choice([("id", "hash"), ("postcode", "sorted")])
             note = {"index": f"{column}{next(self._session.builds)}"}
-            client.insist("create_index", {"name": note["index"], "columns": [column], "layout": layout}, note)
+            # With every column included, the index alone answers each lookup.
+            manner = client.random.choice([{"layout": layout}, {"include": list(SOURCE_COLUMNS)}])
+            client.insist("create_index", {"name": note["index"], "columns": [column], **manner}, note)
             while client.insist("status", {"wait_ms": 1000}, note).reply.get("state") == "building":
                 pass
             old, self._indexes[column] = self._indexes.get(column), note["index"]

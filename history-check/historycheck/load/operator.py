@@ -4,7 +4,7 @@ import itertools
 
 from ..record import Call, Json
 from .session import Client, Index, Session
-from .tables import ADDED_TYPES, INDEXES
+from .tables import ADDED_TYPES, INCLUDES, INDEXES
 
 _KEPT_INDEXES = 3
 _TURNS_THAT_ADD_A_COLUMN = (1, 4, 16, 48)
@@ -35,9 +35,11 @@ class Builder(Client):
         possible = [choice for choice in INDEXES if set(choice[0]) <= set(self.session.columns)]
         columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
         build = next(self.session.builds)
-        index = Index(self._free_names.pop() if self._free_names else f"index_{build}", build, columns, layout)
+        wanted = self.random.choice(INCLUDES) if layout == "sorted" else []
+        include = [name for name in wanted if name in self.session.columns]
+        index = Index(self._free_names.pop() if self._free_names else f"index_{build}", build, columns, layout, include)
         request = {"name": index.name, "columns": columns, "layout": layout, "max_rows_per_second": max_rows_per_second}
-        self._change("create_index", request, index)
+        self._change("create_index", request | ({"include": include} if include else {}), index)
         self.indexes.append(index)
         self.session.indexes.append(index)
         return index

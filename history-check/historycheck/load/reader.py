@@ -4,7 +4,7 @@ import itertools
 
 from ..record import Json
 from .api import JSON_LINES
-from .session import Client, Session
+from .session import Client, Index, Session
 
 
 class Reader(Client):
@@ -27,12 +27,18 @@ class Reader(Client):
             else:
                 index = self.random.choice(indexes)
                 condition = self.table.condition(index.columns, index.layout, self.random)
-                self._read("lookup", condition | self._instant(), index.note())
+                self._read("lookup", condition | self._instant() | self._manner(index), index.note())
 
     def _read_timeline(self) -> None:
         """Keeps the times that a later event has passed, because the instants that they mean can no longer change."""
         events = self.call("timeline", {"limit": 60}, server=self._server).reply.get("events", [])
         self._times = [event["time"] for event in events if event["time"] != events[-1]["time"]]
+
+    def _manner(self, index: Index) -> Json:
+        manner: Json = {"order": "index"} if index.layout == "sorted" and self.random.random() < 0.3 else {}
+        if index.include and self.random.random() < 0.7:
+            manner["columns"] = sorted({*index.columns, *index.include, *self.table.key})
+        return manner
 
     def _instant(self) -> Json:
         oldest, latest = self.session.oldest_instant, self.session.latest_instant
@@ -52,7 +58,8 @@ class Reader(Client):
         if draw < 0.1:
             self._pages(kind, request | {"limit": 1000 if kind == "scan" else self.random.choice([20, 300])}, note)
         elif draw < 0.2 and kind == "lookup":
-            self.call(kind, request | {self.random.choice(["count", "addresses"]): True}, note, self._server)
+            bare = {name: value for name, value in request.items() if name != "columns"}
+            self.call(kind, bare | {self.random.choice(["count", "addresses"]): True}, note, self._server)
         elif draw < 0.3 and kind == "lookup":
             self._read_twice(request, note)
         else:

@@ -36,6 +36,7 @@ class Index:
     build: int
     columns: list[str]
     layout: str
+    include: list[str]
 
     def note(self) -> Json:
         return {"index": self.name, "build": self.build}

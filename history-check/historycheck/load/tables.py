@@ -27,7 +27,11 @@ INDEXES = [
     (["due"], "sorted"),
     (["fragile", "depot"], "sorted"),
     (["floor"], "hash"),
+    (["id", "seq"], "sorted"),
 ]
+# What a sorted index includes, if its columns exist by then. The stamp is in each, so that rows can be told apart.
+# None covers all of a table's columns, so the judge can tell from a request whether it is covered.
+INCLUDES = [[], [], ["stamp"], ["stamp", "seq"], ["weight", "stamp", "due"]]
 
 _AREAS = ["E", "EC", "N", "SW", "Å"]
 # A writer sorts a small part's entries only if one of its keys is long, and otherwise leaves that to their readers.
@@ -93,6 +97,8 @@ class Table:
             choices.append(random.choice([{"from": low, "to": high}] * 4 + [{"from": high}, {"to": low}]))
             if isinstance(value, list) or TYPES.get(columns[0]) == "string":
                 choices.append({"prefix": value[:-1]})
+            if isinstance(value, list):
+                choices += [{"equals": value[:-1]}, {"in": [value[:-1], probe(), probe()[:-1]]}]
             if len(columns) == 1 and columns[0] in ("postcode", *ADDED_TYPES):
                 choices.append({"is_null": True})
         return random.choice(choices)
