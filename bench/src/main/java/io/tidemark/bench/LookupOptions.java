@@ -15,6 +15,12 @@ final class LookupOptions {
     @Option(names = "--uniform-keys", description = "No recent, hot or absent keys.")
     boolean uniformKeys;
 
+    @Option(names = "--covering", description = "Use covering indexes, and ask only for columns that they have.")
+    boolean covering;
+
+    @Option(names = "--postcode-rows", description = "Ask only for postcodes that have about this many rows.")
+    int postcodeRows;
+
     @Option(names = "--lookup-seconds", description = "How long lookups are timed. Default: ${DEFAULT-VALUE}.")
     int seconds = 30;
 
@@ -26,6 +32,6 @@ final class LookupOptions {
     }
 
     LookupLoad load() {
-        return new LookupLoad(keysPerSecond, postcodesPerSecond, uniformKeys);
+        return new LookupLoad(keysPerSecond, postcodesPerSecond, uniformKeys, covering, postcodeRows);
     }
 }

@@ -16,8 +16,10 @@ public record IndexDefinition(
         String name,
         List<String> columns,
         @Nullable Layout layout,
-        @Nullable Long maxRowsPerSecond, List<String> include) {
-    public IndexDefinition(String name, List<String> columns, @Nullable Layout layout, @Nullable Long maxRowsPerSecond) {
+        @Nullable Long maxRowsPerSecond,
+        List<String> include) {
+    public IndexDefinition(
+            String name, List<String> columns, @Nullable Layout layout, @Nullable Long maxRowsPerSecond) {
         this(name, columns, layout, maxRowsPerSecond, List.of());
     }
 
@@ -41,9 +43,9 @@ public record IndexDefinition(
     ObjectNode json() {
         ObjectNode json = Json.object().put("name", name).putPOJO("columns", columns);
         if (!include.isEmpty()) {
-json.putPOJO("include", include);
-}
-if (layout != null) {
+            json.putPOJO("include", include);
+        }
+        if (layout != null) {
             json.put("layout", layout.name().toLowerCase(Locale.ROOT));
         }
         return maxRowsPerSecond == null ? json : json.put("max_rows_per_second", maxRowsPerSecond);

@@ -1,9 +1,9 @@
 package io.tidemark.client;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.format.run.Layout;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,8 @@ public record IndexStatus(
         long debtFiles,
         long runs,
         long bytes,
-        @Nullable Long duplicateKeys, List<String> include) {
+        @Nullable Long duplicateKeys,
+        List<String> include) {
     public IndexStatus {
         // A server from before covering indexes sends none.
         include = Objects.requireNonNullElse(include, List.of());

@@ -1,6 +1,5 @@
 package io.tidemark.interop;
 
-import java.util.Arrays;
 import static java.util.stream.Collectors.toSet;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -276,35 +276,46 @@ class FollowTest {
     }
 
     @Test
-void aCoveringIndexFollowsDeletesAndChangesOfItsColumns() {
-create(2);
-DataFile north = append(0, 10, "north");
-follow();
-cluster.client.table(name).createIndex(IndexDefinition.of("covering", "code").including("id", "region")).awaitReady();
-long beforeDelete = current();
-source.newRowDelta().addDeletes(files.positionDeletes(Map.of(north, List.of(4)))).commit();
-assertThat(covered(Read.latest().columns("id", "region"))).containsExactly(List.of(1, "north"), List.of(7, "north"));
-assertThat(covered(Read.latest().columns("id").atSnapshot(beforeDelete))).containsExactly(List.of(1), List.of(4), List.of(7));
+    void aCoveringIndexFollowsDeletesAndChangesOfItsColumns() {
+        create(2);
+        DataFile north = append(0, 10, "north");
+        follow();
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("covering", "code").including("id", "region"))
+                .awaitReady();
+        long beforeDelete = current();
+        source.newRowDelta()
+                .addDeletes(files.positionDeletes(Map.of(north, List.of(4))))
+                .commit();
+        assertThat(covered(Read.latest().columns("id", "region")))
+                .containsExactly(List.of(1, "north"), List.of(7, "north"));
+        assertThat(covered(Read.latest().columns("id").atSnapshot(beforeDelete)))
+                .containsExactly(List.of(1), List.of(4), List.of(7));
 
-long planned = index("covering").status().planInstant();
-source.updateSpec().removeField("region").commit();
-source.updateSchema().updateColumn("id", Types.LongType.get()).renameColumn("id", "number").deleteColumn("region").commit();
-assertThat(covered(Read.latest().columns("number"))).containsExactly(List.of(1L), List.of(7L));
-assertThat(index("covering").status().planInstant()).isEqualTo(planned);
-assertThat(index("covering").status().include()).startsWith("number");
-}
+        long planned = index("covering").status().planInstant();
+        source.updateSpec().removeField("region").commit();
+        source.updateSchema()
+                .updateColumn("id", Types.LongType.get())
+                .renameColumn("id", "number")
+                .deleteColumn("region")
+                .commit();
+        assertThat(covered(Read.latest().columns("number"))).containsExactly(List.of(1L), List.of(7L));
+        assertThat(index("covering").status().planInstant()).isEqualTo(planned);
+        assertThat(index("covering").status().include()).startsWith("number");
+    }
 
-private List<List<Object>> covered(Read read) {
-try (var rows = index("covering").lookup(Match.equalTo("c1"), read)) {
-List<List<Object>> found = new ArrayList<>();
-rows.forEach(row -> found.add(Arrays.asList(row)));
-assertThat(rows.stats().dataReads() + rows.stats().filesScanned()).isZero();
-return found;
-}
-}
+    private List<List<Object>> covered(Read read) {
+        try (var rows = index("covering").lookup(Match.equalTo("c1"), read)) {
+            List<List<Object>> found = new ArrayList<>();
+            rows.forEach(row -> found.add(Arrays.asList(row)));
+            assertThat(rows.stats().dataReads() + rows.stats().filesScanned()).isZero();
+            return found;
+        }
+    }
 
-@Test
-void indexesOutliveRenamedAndWidenedColumns() {
+    @Test
+    void indexesOutliveRenamedAndWidenedColumns() {
         create(2);
         DataFile north = append(0, 10, "north");
         follow();

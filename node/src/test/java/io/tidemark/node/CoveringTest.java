@@ -58,19 +58,26 @@ class CoveringTest {
         // As text, since parsed JSON has no -0.
         List<String> scanned = csv(table.with("Accept", "text/csv").get("/rows"));
         assertThat(scanned).hasSize(2 * all.size());
-        assertThat(csv(table.with("Accept", "text/csv").lookup("by_id", "{'from': 0}"))).isEqualTo(scanned);
-        List<String> byValue = new ArrayList<>(csv(table.with("Accept", "text/csv").lookup("by_a", "{'from': null}")));
+        assertThat(csv(table.with("Accept", "text/csv").lookup("by_id", "{'from': 0}")))
+                .isEqualTo(scanned);
+        List<String> byValue =
+                new ArrayList<>(csv(table.with("Accept", "text/csv").lookup("by_a", "{'from': null}")));
         byValue.addAll(csv(table.with("Accept", "text/csv").lookup("by_a", "{'is_null': true}")));
         assertThat(byValue).containsExactlyInAnyOrderElementsOf(scanned);
         for (String index : List.of("by_id", "by_a")) {
             covered(table.lookup(index, "{'from': null}"));
-            assertThat(table.post("/indexes/" + index + "/verify", "{}").ok().get("exact").asBoolean()).isTrue();
+            assertThat(table.post("/indexes/" + index + "/verify", "{}")
+                            .ok()
+                            .get("exact")
+                            .asBoolean())
+                    .isTrue();
         }
     }
 
     @Test
     void unsettledUpsertsAndDeletesAreSeenWithNoDataFile() {
-        Api table = server.createTable("parcels", "'key': ['id']", "id string", "postcode string", "status string", "note string");
+        Api table = server.createTable(
+                "parcels", "'key': ['id']", "id string", "postcode string", "status string", "note string");
         long first = table.write("id,postcode,status,note\na,N1,new,x\nb,N1,new,y\nc,N1,new,z\nd,N10,new,w\n");
         JsonNode index = build(table, "postcode", "'columns': ['postcode'], 'include': ['status']");
         build(table, "id", "'columns': ['id'], 'include': ['status'], 'layout': 'hash'");
@@ -78,12 +85,19 @@ class CoveringTest {
         table.erase("id\nc\n");
 
         assertThat(index.get("include").toString()).isEqualTo("[\"status\"]");
-        assertThat(covered(table.lookup("postcode", "{'equals': 'N1', 'columns': ['id', 'status']}")).rows())
+        assertThat(covered(table.lookup("postcode", "{'equals': 'N1', 'columns': ['id', 'status']}"))
+                        .rows())
                 .hasToString("[{\"id\":\"a\",\"status\":\"sent\"}]");
-        assertThat(covered(table.lookup("postcode", "{'prefix': 'N1', 'count': true}")).ok().get("count").asInt()).isEqualTo(2);
-        assertThat(covered(table.lookup("postcode", "{'equals': 'N1', 'columns': ['id'], 'at': " + first + "}")).column("id"))
+        assertThat(covered(table.lookup("postcode", "{'prefix': 'N1', 'count': true}"))
+                        .ok()
+                        .get("count")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(covered(table.lookup("postcode", "{'equals': 'N1', 'columns': ['id'], 'at': " + first + "}"))
+                        .column("id"))
                 .containsExactly("a", "b", "c");
-        assertThat(covered(table.lookup("id", "{'in': ['a', 'c', 'd', 'e'], 'columns': ['status']}")).column("status"))
+        assertThat(covered(table.lookup("id", "{'in': ['a', 'c', 'd', 'e'], 'columns': ['status']}"))
+                        .column("status"))
                 .containsExactly("sent", "new");
         assertThat(table.lookup("postcode", "{'equals': 'N10'}").column("note")).containsExactly("w");
     }
@@ -96,18 +110,23 @@ class CoveringTest {
         table.write("id,note\na," + note + "\nb,short\n");
 
         Api.eventually()
-                .untilAsserted(() -> assertThat(covered(table.lookup("id", "{'from': 'a'}")).column("note")).containsExactly(note, "short"));
+                .untilAsserted(() -> assertThat(
+                                covered(table.lookup("id", "{'from': 'a'}")).column("note"))
+                        .containsExactly(note, "short"));
     }
 
     @Test
     void theDefaultIndexOnACompositeKeyGivesOneShipmentsEventsInOrder() {
-        Api table = server.createTable("events", "'key': ['shipment', 'seq']", "shipment string", "seq long", "status string");
+        Api table = server.createTable(
+                "events", "'key': ['shipment', 'seq']", "shipment string", "seq long", "status string");
         table.write("shipment,seq,status\nPW-1,3,c\nPW-10,1,x\nPW-1,9223372036854775807,z\nPW-1,1,old\nPW-,1,x\n");
         table.buildIndex("key", "shipment", "seq");
         table.write("shipment,seq,status\nPW-1,2,b\nPW-1,1,a\n");
 
-        assertThat(table.lookup("key", "{'equals': 'PW-1'}").column("status")).containsExactlyInAnyOrder("a", "b", "c", "z");
-        assertThat(table.lookup("key", "{'in': [['PW-10'], ['PW-1', 2], ['PW-2']], 'order': 'index'}").column("status"))
+        assertThat(table.lookup("key", "{'equals': 'PW-1'}").column("status"))
+                .containsExactlyInAnyOrder("a", "b", "c", "z");
+        assertThat(table.lookup("key", "{'in': [['PW-10'], ['PW-1', 2], ['PW-2']], 'order': 'index'}")
+                        .column("status"))
                 .containsExactly("b", "x");
         String question = "{'equals': ['PW-1'], 'order': 'index', 'limit': 3";
         Api.Reply page = table.lookup("key", question + "}");
@@ -115,7 +134,9 @@ class CoveringTest {
         String after = ", 'after': '" + page.ok().get("next").asText() + "'}";
         assertThat(page.column("status")).containsExactly("a", "b", "c");
         assertThat(table.lookup("key", question + after).column("status")).containsExactly("z");
-        assertThat(table.lookup("key", "{'equals': ['PW-1'], 'order': 'address'" + after).invalid()).contains("order");
+        assertThat(table.lookup("key", "{'equals': ['PW-1'], 'order': 'address'" + after)
+                        .invalid())
+                .contains("order");
     }
 
     @Test
@@ -124,10 +145,18 @@ class CoveringTest {
         build(table, "hashed", "'columns': ['a', 'b'], 'layout': 'hash'");
 
         assertThat(table.lookup("hashed", "{'equals': ['x']}").invalid()).contains("first columns", "sorted index");
-        assertThat(table.lookup("hashed", "{'equals': ['x', 1], 'order': 'index'}").invalid()).contains("sorted index");
-        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['tags']}").invalid()).contains("Cannot include column 'tags'");
-        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['c']}").invalid()).contains("Unknown column 'c'");
-        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['b', 'b']}").invalid()).contains("only once");
+        assertThat(table.lookup("hashed", "{'equals': ['x', 1], 'order': 'index'}")
+                        .invalid())
+                .contains("sorted index");
+        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['tags']}")
+                        .invalid())
+                .contains("Cannot include column 'tags'");
+        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['c']}")
+                        .invalid())
+                .contains("Unknown column 'c'");
+        assertThat(table.post("/indexes", "{'name': 'i', 'columns': ['a'], 'include': ['b', 'b']}")
+                        .invalid())
+                .contains("only once");
     }
 
     private static JsonNode build(Api table, String name, String fields) {

@@ -24,7 +24,7 @@ class ErasureTest {
     private static final String KEY = "~key-of-the-erased";
     private static final String POSTCODE = "~postcode-of-the-erased";
     private static final String NAME = "~name-of-the-erased";
-private static final String ZSTD_MAGIC =
+    private static final String ZSTD_MAGIC =
             new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 
     @TempDir
@@ -66,9 +66,11 @@ private static final String ZSTD_MAGIC =
     }
 
     private Api fill(Api server, String retention) {
-        Api table = server.createTable("people", "'key': ['id']" + retention, "id string", "postcode string", "name string");
-table.post("/indexes", "{'name': 'with_name', 'columns': ['id'], 'include': ['name']}").ok();
-table.awaitOutcome("with_name");
+        Api table = server.createTable(
+                "people", "'key': ['id']" + retention, "id string", "postcode string", "name string");
+        table.post("/indexes", "{'name': 'with_name', 'columns': ['id'], 'include': ['name']}")
+                .ok();
+        table.awaitOutcome("with_name");
         table.buildIndex("by_id", "id");
         table.write(IntStream.range(0, 1000)
                 .mapToObj(i -> "k" + i + ",P" + i % 10 + ",N" + i + "\n")
@@ -91,7 +93,9 @@ table.awaitOutcome("with_name");
         assertThat(table.lookup("by_postcode", "{'equals': 'P3'}").rows()).hasSize(100);
         assertThat(table.lookup("by_id", "{'in': ['k7', '" + KEY + "']}").column("id"))
                 .containsExactly("k7");
-assertThat(table.lookup("with_name", "{'in': ['k7', '" + KEY + "'], 'columns': ['name']}").column("name")).containsExactly("N7");
+        assertThat(table.lookup("with_name", "{'in': ['k7', '" + KEY + "'], 'columns': ['name']}")
+                        .column("name"))
+                .containsExactly("N7");
     }
 
     private List<String> holders() {

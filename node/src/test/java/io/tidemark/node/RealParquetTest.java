@@ -1,10 +1,10 @@
 package io.tidemark.node;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.node.http.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ class RealParquetTest {
                     .ok();
         }
         checkIndexes(table, flat, once);
-checkCovering(table, flat, once);
+        checkCovering(table, flat, once);
 
         // A second copy, this time uploaded, gives compaction something to join.
         table.commit("upload", table.upload("rows", Api.PARQUET, Files.readAllBytes(file)))
@@ -129,15 +129,32 @@ checkCovering(table, flat, once);
         return rows.stream().map(JsonNode::toString).sorted().toList();
     }
 
-private static void checkCovering(Api table, List<String> flat, List<JsonNode> rows) {
-if (flat.isEmpty()) {
-return;
-}
-table.postExactly("/indexes", Json.object().put("name", "covering").putPOJO("columns", flat.subList(0, 1)).putPOJO("include", flat).toString()).ok();
-table.awaitOutcome("covering");
-List<JsonNode> found = Stream.of(Json.object().putNull("from"), Json.object().put("is_null", true))
-.flatMap(condition -> table.postExactly("/indexes/covering/lookup", condition.putPOJO("columns", flat).toString()).rows().stream())
-.toList();
-assertThat(sorted(found)).isEqualTo(sorted(rows.stream().<JsonNode>map(row -> row.<ObjectNode>deepCopy().retain(flat)).toList()));
-}
+    private static void checkCovering(Api table, List<String> flat, List<JsonNode> rows) {
+        if (flat.isEmpty()) {
+            return;
+        }
+        table.postExactly(
+                        "/indexes",
+                        Json.object()
+                                .put("name", "covering")
+                                .putPOJO("columns", flat.subList(0, 1))
+                                .putPOJO("include", flat)
+                                .toString())
+                .ok();
+        table.awaitOutcome("covering");
+        List<JsonNode> found = Stream.of(
+                        Json.object().putNull("from"), Json.object().put("is_null", true))
+                .flatMap(
+                        condition -> table
+                                .postExactly(
+                                        "/indexes/covering/lookup",
+                                        condition.putPOJO("columns", flat).toString())
+                                .rows()
+                                .stream())
+                .toList();
+        assertThat(sorted(found))
+                .isEqualTo(sorted(rows.stream()
+                        .<JsonNode>map(row -> row.<ObjectNode>deepCopy().retain(flat))
+                        .toList()));
+    }
 }

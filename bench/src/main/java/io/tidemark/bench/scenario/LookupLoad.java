@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -21,13 +20,24 @@ import java.util.stream.Stream;
  * Open-loop lookups on the ready indexes.
  *
  * @param uniformKeys only keys of the first rows, each as likely as any other
+ * @param covering through covering indexes
+ * @param postcodeRows only postcodes with about this many rows, or 0 for all
  */
-public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolean uniformKeys) {
+public record LookupLoad(
+        double keysPerSecond, double postcodesPerSecond, boolean uniformKeys, boolean covering, int postcodeRows) {
+    public LookupLoad(double keysPerSecond, double postcodesPerSecond, boolean uniformKeys) {
+        this(keysPerSecond, postcodesPerSecond, uniformKeys, false, 0);
+    }
+
+    LookupLoad at(double keys, double postcodes, boolean uniform) {
+        return new LookupLoad(keys, postcodes, uniform, covering, postcodeRows);
+    }
+
     /** @param p99BySecond shows how long a fault was felt */
     record Result(IndexKind index, Latency ms, Latency firstRowMs, Lookups.Totals totals, List<Double> p99BySecond) {}
 
     public List<IndexKind> indexes() {
-        return Stream.of(IndexKind.KEY, IndexKind.POSTCODE)
+        return Stream.of(keyIndex(), covering ? IndexKind.COVERING_POSTCODE : IndexKind.POSTCODE)
                 .filter(kind -> rate(kind) > 0)
                 .toList();
     }
@@ -35,7 +45,7 @@ public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolea
     /** Starts gently, because the full rate would swamp servers whose code is not compiled yet. */
     void warmUp(Trial trial, Duration duration) {
         for (int slowdown : duration.isPositive() ? List.of(8, 2, 1) : List.<Integer>of()) {
-            new LookupLoad(keysPerSecond / slowdown, postcodesPerSecond, uniformKeys)
+            at(keysPerSecond / slowdown, postcodesPerSecond, uniformKeys)
                     .run(trial, () -> trial.idle(duration.dividedBy(3)));
         }
     }
@@ -49,9 +59,8 @@ public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolea
         for (IndexKind kind : indexes()) {
             Lookups ofKind = trial.lookups(kind);
             lookups.put(kind, ofKind);
-            Supplier<Question> questions =
-                    kind == IndexKind.KEY && uniformKeys ? mix::uniformKey : () -> mix.next(kind);
-            stops.add(ofKind.start(trial.rig().scheduler(), rate(kind), questions, mix));
+
+            stops.add(ofKind.start(trial.rig().scheduler(), rate(kind), () -> draw(mix, kind), mix));
         }
         Window window;
         try {
@@ -77,8 +86,19 @@ public record LookupLoad(double keysPerSecond, double postcodesPerSecond, boolea
         return results;
     }
 
+    private Question draw(QuestionMix mix, IndexKind kind) {
+        if (kind == keyIndex()) {
+            return uniformKeys ? mix.uniformKey() : mix.next(kind);
+        }
+        return postcodeRows > 0 ? mix.postcodeWith(postcodeRows) : mix.next(kind);
+    }
+
+    private IndexKind keyIndex() {
+        return covering ? IndexKind.COVERING_KEY : IndexKind.KEY;
+    }
+
     private double rate(IndexKind kind) {
-        return kind == IndexKind.KEY ? keysPerSecond : postcodesPerSecond;
+        return kind == keyIndex() ? keysPerSecond : postcodesPerSecond;
     }
 
     private static List<Double> bySecond(Samples samples, Window window) {

@@ -67,10 +67,10 @@ public enum LookupWindow {
     private LookupLoad load(LookupLoad given) {
         return switch (this) {
             case MIXED -> given;
-            case KEYS, FREEZE, KILL -> new LookupLoad(given.keysPerSecond(), 0, given.uniformKeys());
-            case POSTCODES -> new LookupLoad(0, given.postcodesPerSecond(), false);
-            case UNIFORM -> new LookupLoad(given.keysPerSecond(), 0, true);
-            case COLD -> new LookupLoad(given.keysPerSecond() / COLD_SLOWDOWN, 0, given.uniformKeys());
+            case KEYS, FREEZE, KILL -> given.at(given.keysPerSecond(), 0, given.uniformKeys());
+            case POSTCODES -> given.at(0, given.postcodesPerSecond(), false);
+            case UNIFORM -> given.at(given.keysPerSecond(), 0, true);
+            case COLD -> given.at(given.keysPerSecond() / COLD_SLOWDOWN, 0, given.uniformKeys());
         };
     }
 }

@@ -14,7 +14,15 @@ public enum IndexKind {
     SORTED_KEY,
     POSTCODE,
     /** On a column with five values. */
-    STATUS;
+    STATUS,
+    /** The record key, with the postcode, the status and the time included. */
+    COVERING_KEY,
+    /** With the status and the time included. */
+    COVERING_POSTCODE;
+
+    public boolean covering() {
+        return this == COVERING_KEY || this == COVERING_POSTCODE;
+    }
 
     public String indexName() {
         return name().toLowerCase(Locale.ROOT);
@@ -30,6 +38,11 @@ public enum IndexKind {
                                         : new String[] {Rows.SHIPMENT_ID})
                         .layout(this == KEY ? Layout.HASH : Layout.SORTED);
             case POSTCODE -> IndexDefinition.of(indexName(), Rows.POSTCODE);
+            case COVERING_KEY ->
+                IndexDefinition.of(indexName(), KEY.definition(shape).columns().toArray(String[]::new))
+                        .including(Rows.POSTCODE, Rows.STATUS, Rows.EVENT_TIME);
+            case COVERING_POSTCODE ->
+                IndexDefinition.of(indexName(), Rows.POSTCODE).including(Rows.STATUS, Rows.EVENT_TIME);
             case STATUS -> IndexDefinition.of(indexName(), Rows.STATUS);
         };
     }

@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 
 /** Lookups on one index. Each row's values are checked as it arrives, and the set of rows goes to the judge. */
 public final class Lookups {
-    /** What analysts ask for. Key lookups return the whole row. */
+    /** What analysts ask for. Key lookups return the whole row, unless their index is a covering one. */
     private static final List<String> FEW_COLUMNS = List.of(Rows.SHIPMENT_ID, Rows.POSTCODE, Rows.EVENT_TIME);
 
     /**
@@ -60,6 +60,7 @@ public final class Lookups {
     private final Ledger ledger;
     private final Judge judge;
     private final int limit;
+    private final boolean covering;
     private final List<String> columnNames;
     private final Samples latencies = new Samples();
     private final Samples firstRows = new Samples();
@@ -72,6 +73,7 @@ public final class Lookups {
         this.ledger = ledger;
         this.judge = judge;
         this.limit = limit;
+        this.covering = kind.covering();
         this.columnNames =
                 workload.rows().columns().stream().map(column -> column.name()).toList();
     }
@@ -89,8 +91,8 @@ public final class Lookups {
     public long ask(Question question, OptionalLong at, long dueNanos) {
         Read read = at.isPresent() ? Read.latest().at(at.getAsLong()) : Read.latest();
         boolean point = question instanceof Question.Key;
-        List<String> columns = point ? columnNames : FEW_COLUMNS;
-        if (!point) {
+        List<String> columns = point && !covering ? columnNames : FEW_COLUMNS;
+        if (!point || covering) {
             read = read.columns(columns.toArray(String[]::new)).limit(limit);
         }
         long acknowledged = ledger.highestInstant();

@@ -33,7 +33,7 @@ public final class QuestionMix {
     public Question next(IndexKind kind) {
         double share = Mix.fraction(draw());
         return switch (kind) {
-            case KEY, SORTED_KEY -> {
+            case KEY, SORTED_KEY, COVERING_KEY -> {
                 if (share < 0.4) {
                     yield ledger.recent(RECENT, draw())
                             .map(commit -> keyOfBatch(commit.batch()))
@@ -46,7 +46,7 @@ public final class QuestionMix {
                         ? uniformKey()
                         : new Question.Key(Workload.ABSENT_KEYS + Mix.below(draw(), Workload.ABSENT_KEYS / 2));
             }
-            case POSTCODE -> {
+            case POSTCODE, COVERING_POSTCODE -> {
                 int postcode = workload.rows().postcodes().of(anyFirstRow());
                 yield share < 0.2 && postcode != Postcodes.NULL
                         ? new Question.Sector(postcode / Postcodes.PER_SECTOR)
@@ -54,6 +54,12 @@ public final class QuestionMix {
             }
             case STATUS -> new Question.Status(workload.rows().status(anyFirstRow()));
         };
+    }
+
+    /** One of the hundred postcodes whose number of first rows is just above this. */
+    public Question postcodeWith(int rows) {
+        int rank = Postcodes.rankWithShare((double) rows / workload.shape().rows());
+        return new Question.Postcode(Postcodes.ofRank(rank - (int) Mix.below(draw(), Math.min(100, rank / 10 + 1))));
     }
 
     public Question uniformKey() {

@@ -40,6 +40,11 @@ public final class Postcodes {
         return (int) (rank * SCATTER % COUNT);
     }
 
+    /** The rank of the postcode that about this share of all rows have. */
+    public static int rankWithShare(double share) {
+        return (int) Math.min(COUNT - 1, StrictMath.pow(5 * ROOT_STEP * SLOTS * share, -1.25));
+    }
+
     /** Visits the serials below {@code end} that have this postcode. */
     public void forEachSerial(int postcode, long end, LongConsumer visitor) {
         int rank = (int) (postcode * GATHER % COUNT);

@@ -1,6 +1,5 @@
 package io.tidemark.cli.index;
 
-import java.util.ArrayList;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
@@ -13,6 +12,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.run.Layout;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "  tidemark index create parcels postcode",
             "  tidemark index create parcels postcode --include status,event_time",
-"  tidemark index create parcels depot,day --name by_depot --detach",
+            "  tidemark index create parcels depot,day --name by_depot --detach",
             "  tidemark index create parcels id --max-rows-per-second 100000"
         })
 final class CreateIndex extends TableBoundCommand {
@@ -45,11 +45,16 @@ final class CreateIndex extends TableBoundCommand {
     @Option(names = "--name", paramLabel = "INDEX", description = "Default: the columns' names, joined by _.")
     private @Nullable String name;
 
-    @Option(names = "--include", paramLabel = "COLUMN", split = ",", converter = ListedName.class,
- description = "Keep these columns in the index too, so that a lookup of them reads no data file.")
+    @Option(
+            names = "--include",
+            paramLabel = "COLUMN",
+            split = ",",
+            converter = ListedName.class,
+            description = "Keep these columns in the index too, so that a lookup of them reads no data file.")
     private List<String> include = new ArrayList<>();
 
-    @Option(names = "--layout",
+    @Option(
+            names = "--layout",
             paramLabel = "sorted|hash",
             description =
                     "hash is smaller but finds only equal values. Default: hash on a record key of one column, or else sorted.")

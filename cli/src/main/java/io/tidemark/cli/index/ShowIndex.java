@@ -32,7 +32,7 @@ final class ShowIndex extends IndexBoundCommand {
             };
             line.accept("Columns", String.join(", ", status.columns()));
             line.accept("Includes", status.include().isEmpty() ? null : String.join(", ", status.include()));
-line.accept("Layout", status.layout().name().toLowerCase(Locale.ROOT));
+            line.accept("Layout", status.layout().name().toLowerCase(Locale.ROOT));
             line.accept("State", ListIndexes.state(status));
             line.accept("Reason", status.reason());
             line.accept("Phase", status.state() == IndexStatus.State.BUILDING ? status.phase() : null);

@@ -76,6 +76,6 @@ public final class LookupCommand extends ReadingCommand {
         Read read = addresses ? read().addresses() : read();
 
         read = inOrder ? read.inIndexOrder() : read;
-return explain ? read.explain() : read;
+        return explain ? read.explain() : read;
     }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.engine.liveness;
 
-import io.tidemark.format.parquet.read.KeyScan;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetReader;

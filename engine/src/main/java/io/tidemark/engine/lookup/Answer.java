@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -9,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a scan or lookup at one instant, read as they are asked for. If {@link #hasNext} throws, the answer is
@@ -33,7 +33,6 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         this.options = options;
         this.trace = trace;
         this.rows = rows;
-        
     }
 
     public long instant() {

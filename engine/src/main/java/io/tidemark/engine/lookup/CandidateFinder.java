@@ -1,7 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyRange;
@@ -14,7 +12,9 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -56,22 +56,22 @@ final class CandidateFinder {
             return;
         }
         view.fanout().map(runs(), run -> search(run, window));
-view.fanout().map(debt(), file -> scan(file, window));
-}
+        view.fanout().map(debt(), file -> scan(file, window));
+    }
 
-/** The addresses of the last writes that the tail has, with their keys, in key order. */
-Map<Long, KeyRange> fromTail() {
-return fromTail;
-}
+    /** The addresses of the last writes that the tail has, with their keys, in key order. */
+    Map<Long, KeyRange> fromTail() {
+        return fromTail;
+    }
 
-/** The keys to look for in {@link #runs} and {@link #debt}. */
-List<KeyRange> remaining() {
-return remaining.ranges();
-}
+    /** The keys to look for in {@link #runs} and {@link #debt}. */
+    List<KeyRange> remaining() {
+        return remaining.ranges();
+    }
 
-/** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
-List<StoredRun> runs() {
-TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+    /** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
+    List<StoredRun> runs() {
+        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
         List<StoredRun> runs = index.coverage().runs().values().stream()
                 .filter(run -> !(askedTail && tailed.holds(index, run)))
                 .toList();
@@ -80,16 +80,15 @@ TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
             trace.readIndex(1, () -> "The tail stands in for " + spared + " runs of unsettled commits");
         }
         return runs;
-}
+    }
 
-List<DataFile> debt() {
-TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
-return index.coverage().debt().stream()
+    List<DataFile> debt() {
+        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
+        return index.coverage().debt().stream()
                 .map(view::file)
                 .filter(Objects::nonNull)
                 .filter(file -> !(askedTail && tailed.holds(file)))
                 .toList();
-        
     }
 
     /**
@@ -105,7 +104,9 @@ return index.coverage().debt().stream()
         List<KeyRange> left = new ArrayList<>();
         for (int i = 0; i < hits.size(); i++) {
             KeyRange key = keys.ranges().get(i);
-if (!(hits.get(i) instanceof TailHit hit && hit.write().filter(write -> takeWrite(write, key)).isPresent())) { left.add(key);
+            if (!(hits.get(i) instanceof TailHit hit
+                    && hit.write().filter(write -> takeWrite(write, key)).isPresent())) {
+                left.add(key);
             }
         }
         int answered = hits.size() - left.size();

@@ -61,7 +61,10 @@ final class CoveredRows {
         view.liveness().confirm(checks);
         return left.stream()
                 .filter(row -> !row.check().kills(row.position()))
-                .map(row -> new Row(row.entry().address(), decode(values, row.entry(), row.check()), row.entry().key()))
+                .map(row -> new Row(
+                        row.entry().address(),
+                        decode(values, row.entry(), row.check()),
+                        row.entry().key()))
                 .toList();
     }
 
@@ -80,7 +83,8 @@ final class CoveredRows {
         try {
             return decoder.decode(entry.key());
         } catch (IllegalArgumentException e) {
-            throw new DamagedObjectException(check.file().source().location(), "a value is unfit: " + e.getMessage(), e);
+            throw new DamagedObjectException(
+                    check.file().source().location(), "a value is unfit: " + e.getMessage(), e);
         }
     }
 }

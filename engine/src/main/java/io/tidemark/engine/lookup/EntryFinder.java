@@ -91,7 +91,9 @@ final class EntryFinder {
     private void limit(Search search, EntryWindow window, int blocks) {
         List<KeyRange> ranges = window.clip(search.ranges());
         view.fanout()
-                .map(search.runs(), stored -> Optional.ofNullable(view.readers().runs().reach(stored.run(), ranges, blocks)))
+                .map(
+                        search.runs(),
+                        stored -> Optional.ofNullable(view.readers().runs().reach(stored.run(), ranges, blocks)))
                 .forEach(reach -> reach.ifPresent(window::endWith));
     }
 
@@ -115,7 +117,8 @@ final class EntryFinder {
     private List<Entry> withoutDisplaced(List<Entry> entries) {
         List<Entry> kept = new ArrayList<>();
         for (int first = 0, end = 0; first < entries.size(); first = end) {
-            while (end < entries.size() && sameKey(entries.get(first).key(), entries.get(end).key())) {
+            while (end < entries.size()
+                    && sameKey(entries.get(first).key(), entries.get(end).key())) {
                 end++;
             }
             long floor = Address.BEFORE_ALL;

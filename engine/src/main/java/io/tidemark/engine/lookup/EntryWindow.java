@@ -38,7 +38,8 @@ final class EntryWindow {
     List<KeyRange> clip(List<KeyRange> ranges) {
         byte[] from = after.address() == Address.AFTER_ALL ? successor(after.key()) : after.key();
         byte[] to = ceiling instanceof Entry last ? successor(last.key()) : null;
-        int first = Search.first(0, ranges.size(), i -> below(from, ranges.get(i).to()));
+        int first =
+                Search.first(0, ranges.size(), i -> below(from, ranges.get(i).to()));
         int end = Search.first(first, ranges.size(), i -> !below(ranges.get(i).from(), to));
         List<KeyRange> inside = new ArrayList<>(ranges.subList(first, end));
         if (!inside.isEmpty() && below(inside.getFirst().from(), from)) {

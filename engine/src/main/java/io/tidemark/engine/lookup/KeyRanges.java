@@ -1,11 +1,11 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.format.schema.Column;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,12 +20,15 @@ record KeyRanges(List<KeyRange> ranges) {
             throw ErrorCode.INVALID.error("Cannot look up a prefix, a range or null in the hash index '" + indexName
                     + "'. Use equals or in, or create a sorted index.");
         }
-        if (index.layout() == Layout.HASH && condition instanceof Condition.In in
- && in.values().stream().anyMatch(value -> value.length < index.columns().size())) {
- throw ErrorCode.INVALID.error("Cannot look up only the first columns of the hash index '" + indexName + "'. Give a value for each of "
- + index.columns().stream().map(Column::name).toList() + ", or create a sorted index.");
-}
-List<KeyRange> ranges = switch (condition) {
+        if (index.layout() == Layout.HASH
+                && condition instanceof Condition.In in
+                && in.values().stream()
+                        .anyMatch(value -> value.length < index.columns().size())) {
+            throw ErrorCode.INVALID.error("Cannot look up only the first columns of the hash index '" + indexName
+                    + "'. Give a value for each of "
+                    + index.columns().stream().map(Column::name).toList() + ", or create a sorted index.");
+        }
+        List<KeyRange> ranges = switch (condition) {
             case Condition.In in ->
                 in.values().stream()
                         .flatMap(value -> encoder.leading(value).stream())

@@ -2,10 +2,8 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
-import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,10 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.engine.liveness.Address;
-import io.tidemark.engine.liveness.TableView;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +31,13 @@ final class OrderedLookup implements ReadAhead.Reads {
     private List<Entry> entries = List.of();
     private int next;
 
-    OrderedLookup(EntryFinder finder, Function<List<Entry>, List<Row>> liveRows, Batches batches, ReadTrace trace, Entry after, long smallRunRows) {
+    OrderedLookup(
+            EntryFinder finder,
+            Function<List<Entry>, List<Row>> liveRows,
+            Batches batches,
+            ReadTrace trace,
+            Entry after,
+            long smallRunRows) {
         this.finder = finder;
         this.liveRows = liveRows;
         this.batches = batches;
@@ -48,11 +50,16 @@ final class OrderedLookup implements ReadAhead.Reads {
     /** For columns that the entries lack: fetches a batch in address order, and puts it back into the entries'. */
     static Function<List<Entry>, List<Row>> fetchedBy(RowFetcher fetcher) {
         return batch -> {
-            Map<Long, Row> live = fetcher.fetch(batch.stream().mapToLong(Entry::address).sorted().toArray()).stream()
+            Map<Long, Row> live = fetcher
+                    .fetch(batch.stream().mapToLong(Entry::address).sorted().toArray())
+                    .stream()
                     .collect(Collectors.toMap(Row::address, row -> row));
             return batch.stream()
                     .filter(entry -> live.containsKey(entry.address()))
-                    .map(entry -> new Row(entry.address(), Objects.requireNonNull(live.get(entry.address())).values(), entry.key()))
+                    .map(entry -> new Row(
+                            entry.address(),
+                            Objects.requireNonNull(live.get(entry.address())).values(),
+                            entry.key()))
                     .toList();
         };
     }

@@ -1,12 +1,12 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.engine.liveness.Address;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.liveness.Address;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the next page starts.
@@ -46,6 +46,8 @@ record PageToken(long instant, long lastAddress, int query, byte @Nullable [] la
         byte[] key = lastKey == null ? new byte[0] : lastKey;
         ByteBuffer body = ByteBuffer.allocate(BYTES + key.length).order(ByteOrder.LITTLE_ENDIAN);
         body.putLong(instant).putLong(lastAddress).putInt(query).put(key);
-        return Base64.getUrlEncoder().withoutPadding().encodeToString((lastKey == null ? BY_ADDRESS : BY_ENTRY).seal(body.array()));
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString((lastKey == null ? BY_ADDRESS : BY_ENTRY).seal(body.array()));
     }
 }

@@ -19,7 +19,8 @@ public record ReadOptions(
         long limit,
         @Nullable String after,
         boolean addresses,
-        boolean explain, Order order) {
+        boolean explain,
+        Order order) {
     /** The order of a lookup's rows. Each is the same whenever an instant is read. */
     public enum Order {
         /** The index's if it covers the lookup, and else by address. */
@@ -60,7 +61,8 @@ public record ReadOptions(
     }
 
     public ReadOptions withAddresses() {
-        return new ReadOptions(at, columns, limit, after, true, explain, order == Order.CHEAPEST ? Order.ADDRESS : order);
+        return new ReadOptions(
+                at, columns, limit, after, true, explain, order == Order.CHEAPEST ? Order.ADDRESS : order);
     }
 
     public ReadOptions withExplain() {

@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

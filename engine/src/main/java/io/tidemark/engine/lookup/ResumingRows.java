@@ -40,7 +40,7 @@ final class ResumingRows extends Lookahead<Row> {
                     return null;
                 }
                 last = rows.next();
-return last;
+                return last;
             } catch (DamagedObjectException damage) {
                 if (attempt == MAX_ATTEMPTS) {
                     throw damage;

@@ -42,16 +42,25 @@ final class RowFetcher {
     RowFetcher(
             TableView view,
             KeptFetches fetches,
-            IndexSpec index, KeyRanges ranges, List<Column> wanted, ReadTrace trace) {
-this(view, fetches, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, trace);
-}
+            IndexSpec index,
+            KeyRanges ranges,
+            List<Column> wanted,
+            ReadTrace trace) {
+        this(view, fetches, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, trace);
+    }
 
-/** For addresses that come from no index. */
-RowFetcher(TableView view, List<Column> wanted, ReadTrace trace) {
-this(view, new KeptFetches(view.readers()), List.of(), new KeyRanges(List.of()), wanted, trace);
-}
+    /** For addresses that come from no index. */
+    RowFetcher(TableView view, List<Column> wanted, ReadTrace trace) {
+        this(view, new KeptFetches(view.readers()), List.of(), new KeyRanges(List.of()), wanted, trace);
+    }
 
-private RowFetcher(TableView view, KeptFetches fetches, List<Column> hashedColumns, KeyRanges ranges, List<Column> wanted, ReadTrace trace) {
+    private RowFetcher(
+            TableView view,
+            KeptFetches fetches,
+            List<Column> hashedColumns,
+            KeyRanges ranges,
+            List<Column> wanted,
+            ReadTrace trace) {
         this.view = view;
         this.fetches = fetches;
         this.ranges = ranges;

@@ -1,11 +1,11 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.format.schema.Column;
-import java.util.List;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +35,15 @@ final class ShortScan implements ReadAhead.Reads {
     }
 
     static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadTrace trace) {
-return new ReadAhead(view.readers().scheduler(), 0, new ShortScan(view, new RowFetcher(view, columns, trace), after, limit, trace));
-}
+        return new ReadAhead(
+                view.readers().scheduler(),
+                0,
+                new ShortScan(view, new RowFetcher(view, columns, trace), after, limit, trace));
+    }
 
-@Override
+    @Override
     public @Nullable Supplier<Iterator<Row>> next(boolean early) {
-        
+
         while (next == end) {
             if (!files.hasNext()) {
                 return null;
@@ -53,7 +56,9 @@ return new ReadAhead(view.readers().scheduler(), 0, new ShortScan(view, new RowF
         }
         int first = next;
         next = batches.endOfNext(first, end, position -> Address.of(fileId, position));
-        long[] batch = LongStream.range(first, next).map(position -> Address.of(fileId, (int) position)).toArray();
+        long[] batch = LongStream.range(first, next)
+                .map(position -> Address.of(fileId, (int) position))
+                .toArray();
         return () -> fetcher.fetch(batch).iterator();
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
@@ -92,8 +91,10 @@ public final class TableReader {
                 Object[] value = readers.parquet()
                         .fetch(file.source(), index.spec().columns(), new int[] {row})
                         .getFirst();
-                try (Answer answer =
-                        lookup(index.name(), _ -> Condition.equalTo(value), rehearsed(index.spec()).withLimit(1))) {
+                try (Answer answer = lookup(
+                        index.name(),
+                        _ -> Condition.equalTo(value),
+                        rehearsed(index.spec()).withLimit(1))) {
                     var unused = answer.hasNext();
                 }
             }
@@ -102,10 +103,13 @@ public final class TableReader {
     }
 
     private static ReadOptions rehearsed(IndexSpec index) {
-return index.covering() ? ReadOptions.LATEST.withColumns(List.of(index.columns().getFirst().name())) : ReadOptions.LATEST;
-}
+        return index.covering()
+                ? ReadOptions.LATEST.withColumns(
+                        List.of(index.columns().getFirst().name()))
+                : ReadOptions.LATEST;
+    }
 
-/** Call about once a second. It does nothing for a table that has had no lookup lately. */
+    /** Call about once a second. It does nothing for a table that has had no lookup lately. */
     public void keepWarm() {
         if (warmth.wanted()) {
             TableState state = source.known();
@@ -131,18 +135,18 @@ return index.covering() ? ReadOptions.LATEST.withColumns(List.of(index.columns()
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = columns(state.schema(), options);
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query =
-                (now, after) -> scanned(now, after, columns, options.limit(), trace);
+        ResumingRows.Query query = (now, after) -> scanned(now, after, columns, options.limit(), trace);
         return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
     }
 
-    private Iterator<Row> scanned(TableState state, PageToken after, List<Column> columns, long limit, ReadTrace trace) {
- return limit <= ShortScan.MOST_ROWS
- ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, trace)
- : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, trace);
-}
+    private Iterator<Row> scanned(
+            TableState state, PageToken after, List<Column> columns, long limit, ReadTrace trace) {
+        return limit <= ShortScan.MOST_ROWS
+                ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, trace)
+                : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, trace);
+    }
 
-/** {@code condition} is given the index's columns. */
+    /** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         warmth.noteLookup();
         KeptFetches fetches = new KeptFetches(readers);
@@ -166,8 +170,14 @@ return index.covering() ? ReadOptions.LATEST.withColumns(List.of(index.columns()
 
     /** Counts the rows that {@link #lookup} would return. */
     public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
-        ReadOptions addresses =
-                new ReadOptions(options.at(), null, options.limit(), options.after(), true, options.explain(), ReadOptions.Order.CHEAPEST);
+        ReadOptions addresses = new ReadOptions(
+                options.at(),
+                null,
+                options.limit(),
+                options.after(),
+                true,
+                options.explain(),
+                ReadOptions.Order.CHEAPEST);
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {
@@ -215,13 +225,17 @@ return index.covering() ? ReadOptions.LATEST.withColumns(List.of(index.columns()
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
         List<Column> columns = columns(state.schema(), options);
-if (options.order() == ReadOptions.Order.INDEX && index.layout() == Layout.HASH) {
-throw ErrorCode.INVALID.error("Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
-}
-boolean inIndexOrder = options.order() == ReadOptions.Order.INDEX
-|| (options.order() == ReadOptions.Order.CHEAPEST && index.covering() && CoveredRows.possible(index, state.schema(), columns));
-PageToken start = start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
-return new Question(index, ranges, start, columns);
+        if (options.order() == ReadOptions.Order.INDEX && index.layout() == Layout.HASH) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
+        }
+        boolean inIndexOrder = options.order() == ReadOptions.Order.INDEX
+                || (options.order() == ReadOptions.Order.CHEAPEST
+                        && index.covering()
+                        && CoveredRows.possible(index, state.schema(), columns));
+        PageToken start =
+                start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
+        return new Question(index, ranges, start, columns);
     }
 
     private Iterator<Row> rows(
@@ -229,10 +243,10 @@ return new Question(index, ranges, start, columns);
         TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
         long after = place.lastAddress();
-if (place.lastKey() instanceof byte[] key) {
-return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
-}
-boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
+        if (place.lastKey() instanceof byte[] key) {
+            return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
+        }
+        boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
         if (needsNoValues
                 && limit > MOST_KEYS_FETCHED
                 && state.tail().unsettledBy(view.instant())
@@ -243,22 +257,27 @@ boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout
         return Lookup.rows(view, finder(view, question, trace), fetcher, trace, after, limit);
     }
 
-    private Iterator<Row> inIndexOrder(Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadTrace trace) {
-Index index = ready(view.state().index(question.index().id()));
-boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
-if (covered) {
-trace.note(() -> "The index has all the columns, so no row is fetched");
-}
-OrderedLookup lookup = new OrderedLookup(
-new EntryFinder(view, index, question.ranges(), trace),
-covered ? new CoveredRows(view, index.spec(), question.columns())::of
-: OrderedLookup.fetchedBy(new RowFetcher(view, fetches, index.spec(), question.ranges(), question.columns(), trace)),
-covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
-trace, after, smallRunRows);
-return new ReadAhead(readers.scheduler(), Batches.AHEAD, lookup);
-}
+    private Iterator<Row> inIndexOrder(
+            Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadTrace trace) {
+        Index index = ready(view.state().index(question.index().id()));
+        boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
+        if (covered) {
+            trace.note(() -> "The index has all the columns, so no row is fetched");
+        }
+        OrderedLookup lookup = new OrderedLookup(
+                new EntryFinder(view, index, question.ranges(), trace),
+                covered
+                        ? new CoveredRows(view, index.spec(), question.columns())::of
+                        : OrderedLookup.fetchedBy(new RowFetcher(
+                                view, fetches, index.spec(), question.ranges(), question.columns(), trace)),
+                covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
+                trace,
+                after,
+                smallRunRows);
+        return new ReadAhead(readers.scheduler(), Batches.AHEAD, lookup);
+    }
 
-private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
+    private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
         return new CandidateFinder(
                 view, ready(view.state().index(question.index().id())), question.ranges(), trace);
     }
@@ -301,8 +320,8 @@ private static CandidateFinder finder(TableView view, Question question, ReadTra
         PageToken start = options.after() instanceof String page
                 ? PageToken.parse(page)
                 : PageToken.first(at == null ? state.instant() : at, query, inIndexOrder);
-// Where the order is free, it stays that of the first page.
-boolean reordered = options.order() != ReadOptions.Order.CHEAPEST && inIndexOrder != (start.lastKey() != null);
+        // Where the order is free, it stays that of the first page.
+        boolean reordered = options.order() != ReadOptions.Order.CHEAPEST && inIndexOrder != (start.lastKey() != null);
         if (start.query() != query || reordered || (at != null && at != start.instant())) {
             throw ErrorCode.INVALID.error(
                     "Invalid \"after\": it continues another table, index, condition, order or instant. Repeat the first request with it.");

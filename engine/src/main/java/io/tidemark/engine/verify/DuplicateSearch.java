@@ -64,7 +64,8 @@ public final class DuplicateSearch {
         }
         // Not before now, since an import that came after the build has only just got its runs.
         if (ranges.isEmpty()) {
-            ranges.addAll(EntryRange.divide(runs(state.index(index.id())).toList(), index.spec().covering()));
+            ranges.addAll(EntryRange.divide(
+                    runs(state.index(index.id())).toList(), index.spec().covering()));
         }
         List<EntryRange> some =
                 ranges.stream().limit(workers == null ? 1 : RANGES_PER_TASK).toList();

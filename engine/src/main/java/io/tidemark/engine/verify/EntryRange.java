@@ -1,7 +1,7 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.CoveringKeys;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;

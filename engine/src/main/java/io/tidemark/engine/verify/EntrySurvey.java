@@ -1,11 +1,10 @@
 package io.tidemark.engine.verify;
 
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.engine.liveness.Address;
-import io.tidemark.engine.liveness.Readers;
-import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.sort.Strides;
 import io.tidemark.timeline.state.Index;
@@ -76,21 +75,34 @@ record EntrySurvey(IndexSpec index, List<Run> runs, List<EntryRange> ranges, int
     /** Returns the wanted addresses that share a hash. */
     List<long[]> read(Readers readers, EntryRange range, Fingerprints found, LongPredicate wanted) {
         DuplicateKeys.Entries entries = new DuplicateKeys.Entries();
-Tally tally = (entryHash, keyHash, place, position) -> {
-found.add((int) place, entryHash, position);
-long address = Address.of(place, position);
-if (wanted.test(address)) {
-entries.add(keyHash, address);
-}
-};
+        Tally tally = (entryHash, keyHash, place, position) -> {
+            found.add((int) place, entryHash, position);
+            long address = Address.of(place, position);
+            if (wanted.test(address)) {
+                entries.add(keyHash, address);
+            }
+        };
         for (Run run : runs) {
             readers.scheduler().betweenSteps();
             if (index.covering()) {
- readers.runs().findKeys(run, List.of(range.keys()), (bytes, start, end, place, position) -> tally.add(
- KeyHash.of(bytes, start, end), KeyHash.of(bytes, start, CoveringKeys.endOfKey(bytes, start, end)), place, position));
-} else {
- readers.runs().scan(index.layout(), run, range.from(), range.to(), (hash, place, position) -> tally.add(hash, hash, place, position));
-}
+                readers.runs()
+                        .findKeys(
+                                run,
+                                List.of(range.keys()),
+                                (bytes, start, end, place, position) -> tally.add(
+                                        KeyHash.of(bytes, start, end),
+                                        KeyHash.of(bytes, start, CoveringKeys.endOfKey(bytes, start, end)),
+                                        place,
+                                        position));
+            } else {
+                readers.runs()
+                        .scan(
+                                index.layout(),
+                                run,
+                                range.from(),
+                                range.to(),
+                                (hash, place, position) -> tally.add(hash, hash, place, position));
+            }
         }
         return entries.sharingAHash(new Strides(readers.scheduler()::giveWay));
     }

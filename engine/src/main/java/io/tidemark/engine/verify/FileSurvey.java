@@ -1,10 +1,10 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
@@ -34,7 +34,9 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
             int file = i;
             readers.scheduler().betweenSteps();
             dead.add(vectors.get(i).deadAt(log.through()).toArray());
-            readers.forEachEntry(files.get(i), index,
+            readers.forEachEntry(
+                    files.get(i),
+                    index,
                     (position, bytes, start, end) -> found.add(file, KeyHash.of(bytes, start, end), position));
         }
         return new Found(found, dead);

@@ -78,7 +78,8 @@ public final class Verifier {
                                 : files.stream().mapToLong(DataFile::rows).sum());
         List<FileSurvey> surveys = files.stream()
                 .gather(Gatherers.windowFixed(FILES_PER_GROUP))
-                .map(group -> new FileSurvey(index.spec(),
+                .map(group -> new FileSurvey(
+                        index.spec(),
                         view.state().schema().keyColumns(),
                         group,
                         LoggedDeaths.of(log, group).upTo(view.instant())))
@@ -117,8 +118,8 @@ public final class Verifier {
         List<Run> runs = EntrySurvey.runsOf(index, ids);
         Function<List<EntryRange>, EntrySurvey> surveyOf =
                 ranges -> EntrySurvey.of(index.spec(), runs, ranges, files.size(), duplicates != null);
-        List<EntryRange> left =
-                takeWhileAlone(EntryRange.divide(runs, index.spec().covering()), range -> takeHere(surveyOf.apply(List.of(range))));
+        List<EntryRange> left = takeWhileAlone(
+                EntryRange.divide(runs, index.spec().covering()), range -> takeHere(surveyOf.apply(List.of(range))));
         if (workers != null) {
             int atOnce = atOnce(workers);
             List<EntrySurvey> surveys = left.stream()

@@ -68,7 +68,8 @@ class EntryLookupTest {
         assertThat(drain(page).stream().map(List::getFirst))
                 .isEqualTo(IntStream.range(5, 15).mapToObj(i -> "id" + i).toList());
         assertThat(page.stats().dataReads()).isBetween(1L, 3L);
-        assertThat(reader.scan(LATEST.withLimit(1).withAfter(page.nextPage().orElseThrow())).next()[0])
+        assertThat(reader.scan(LATEST.withLimit(1).withAfter(page.nextPage().orElseThrow()))
+                        .next()[0])
                 .isEqualTo("id15");
     }
 
@@ -96,7 +97,9 @@ class EntryLookupTest {
     }
 
     private static List<List<Object>> byId(List<List<Object>> rows) {
-        return rows.stream().sorted(Comparator.comparing(row -> (String) row.getFirst())).toList();
+        return rows.stream()
+                .sorted(Comparator.comparing(row -> (String) row.getFirst()))
+                .toList();
     }
 
     private static List<List<Object>> drain(Answer answer) {

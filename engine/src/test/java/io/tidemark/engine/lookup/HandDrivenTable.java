@@ -322,7 +322,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     }
 
     /** Only while the table has no file. */
-void createIndex(String name, String column, String... include) {
+    void createIndex(String name, String column, String... include) {
         long id = apply(new IndexPlanned(name, name, List.of(column), null, 0, List.of(include)));
         apply(new BackfillDivided(id, List.of()));
         long cut = apply(new SegmentCut(id, 0, List.of()));

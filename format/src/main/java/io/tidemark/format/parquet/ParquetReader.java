@@ -1,6 +1,5 @@
 package io.tidemark.format.parquet;
 
-import java.util.stream.Stream;
 import io.tidemark.core.Allowance;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
@@ -13,6 +12,7 @@ import io.tidemark.format.schema.Column;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads a table's columns from one file. Safe to share. Damage gives a {@link DamagedObjectException}. */
 public final class ParquetReader {
@@ -36,7 +36,8 @@ public final class ParquetReader {
 
     /** The same, with each key followed by the values that a covering index carries. */
     public KeyScan entries(List<Column> columns, List<Column> carried) {
-        List<Column> all = KeyEncoder.flat(Stream.concat(columns.stream(), carried.stream()).toList());
+        List<Column> all = KeyEncoder.flat(
+                Stream.concat(columns.stream(), carried.stream()).toList());
         return new KeyScan(file, project(all), all, columns.size());
     }
 

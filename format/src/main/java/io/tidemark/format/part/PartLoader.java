@@ -76,9 +76,11 @@ public final class PartLoader {
                         part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
             }
             table.indexes().forEach(index -> {
-List<Shard> shards = part.entries().get(index.id());
-if (shards != null && sidecar.unsorted().contains(Sidecar.sectionOf(index))) {
-byte[] section = sidecar.sections().getOrDefault(Sidecar.sectionOf(index), sidecar.sections().get(Sidecar.KEYS));
+                List<Shard> shards = part.entries().get(index.id());
+                if (shards != null && sidecar.unsorted().contains(Sidecar.sectionOf(index))) {
+                    byte[] section = sidecar.sections()
+                            .getOrDefault(
+                                    Sidecar.sectionOf(index), sidecar.sections().get(Sidecar.KEYS));
                     unsortedShards.accept(shards.get(0).slice(), Objects.requireNonNull(section));
                 }
             });
@@ -105,8 +107,8 @@ byte[] section = sidecar.sections().getOrDefault(Sidecar.sectionOf(index), sidec
         Map<Long, List<Shard>> entries = new TreeMap<>();
         for (IndexSpec index : table.indexes()) {
             long section = Sidecar.sectionOf(index);
-byte[] bytes = sidecar.sections().get(section);
-boolean unsorted = sidecar.unsorted().contains(section);
+            byte[] bytes = sidecar.sections().get(section);
+            boolean unsorted = sidecar.unsorted().contains(section);
             if (data != null && bytes != null) {
                 Slice slice = Objects.requireNonNull(slices.get(section));
                 entries.put(

@@ -15,8 +15,9 @@ final class RowKeys {
 
     RowKeys(List<Column> input, List<Column> columns, KeyBuffer buffer) {
         List<Integer> inputIds = input.stream().map(Column::id).toList();
-        this.positions =
-                columns.stream().mapToInt(column -> inputIds.indexOf(column.id())).toArray();
+        this.positions = columns.stream()
+                .mapToInt(column -> inputIds.indexOf(column.id()))
+                .toArray();
         this.columns = columns;
         this.keys = new KeyBatchBuilder(columns, columns, buffer);
     }

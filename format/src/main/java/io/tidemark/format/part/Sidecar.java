@@ -1,9 +1,9 @@
 package io.tidemark.format.part;
 
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;

@@ -1,11 +1,9 @@
 package io.tidemark.format.part;
 
-import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyBatch;
-import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.PartEntries;
@@ -50,9 +48,9 @@ final class SidecarBuilder {
         for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {
             if (table.hashesRecordKey(index)) {
                 recordKeyIndexes.add(index.id());
-} else if (index.covering()) {
-coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, MAX_KEY_BYTES));
-} else {
+            } else if (index.covering()) {
+                coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, MAX_KEY_BYTES));
+            } else {
                 PartEntries entries = new PartEntries(index.layout());
                 otherIndexes.put(index.id(), entries);
                 addSection(index.id(), index.columns(), entries::add, entries::finish);
@@ -63,16 +61,16 @@ coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, 
     void add(List<Object[]> batch) {
         rows += batch.size();
         keysByColumns.values().forEach(keys -> keys.add(batch));
-coveringIndexes.values().forEach(entries -> entries.add(batch));
+        coveringIndexes.values().forEach(entries -> entries.add(batch));
     }
 
     /** Encodes the sections, of which a part with no rows has none. The result does not name a data file yet. */
     Sidecar finish(Scheduler scheduler) {
         coveringIndexes.forEach((id, covering) -> covering.collected().ifPresent(entries -> {
-otherIndexes.put(id, entries);
-sections.add(new Section(id, entries::finish));
-}));
-Set<Long> unsorted = new TreeSet<>();
+            otherIndexes.put(id, entries);
+            sections.add(new Section(id, entries::finish));
+        }));
+        Set<Long> unsorted = new TreeSet<>();
         otherIndexes.forEach((id, entries) -> {
             if (!entries.sorted()) {
                 unsorted.add(id);

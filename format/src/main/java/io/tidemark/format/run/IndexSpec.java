@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param included null unless it is a covering index, which is always sorted
  */
-public record IndexSpec(long id, Layout layout, List<Column> columns, @Since(1) @Nullable Included included) {
+public record IndexSpec(
+        long id,
+        Layout layout,
+        List<Column> columns,
+        @Since(1) @Nullable Included included) {
     public IndexSpec(long id, Layout layout, List<Column> columns) {
         this(id, layout, columns, null);
     }

@@ -4,7 +4,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
-import io.tidemark.format.schema.Column;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;

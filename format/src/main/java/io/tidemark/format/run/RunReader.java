@@ -10,7 +10,6 @@ import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds entries in runs. Entries of dropped files are left out, and consumers are called on the caller's thread. */
@@ -94,17 +93,27 @@ public final class RunReader {
 
     /** As {@link #find} in a sorted run, with the entries' keys. */
     public int findKeys(Run run, List<KeyRange> ranges, KeyConsumer entries) {
-        return visit(Layout.SORTED, run, Span.of(Layout.SORTED, ranges), entries::wants, (block, entry, fileId, position) -> {
-            SortedBlock sorted = (SortedBlock) block;
-            int key = sorted.walkTo(entry);
-            entries.accept(sorted.keyBytes, sorted.keyOffsets[key], sorted.keyOffsets[key + 1], fileId, position);
-        });
+        return visit(
+                Layout.SORTED,
+                run,
+                Span.of(Layout.SORTED, ranges),
+                entries::wants,
+                (block, entry, fileId, position) -> {
+                    SortedBlock sorted = (SortedBlock) block;
+                    int key = sorted.walkTo(entry);
+                    entries.accept(
+                            sorted.keyBytes, sorted.keyOffsets[key], sorted.keyOffsets[key + 1], fileId, position);
+                });
     }
 
     /** The key that a search of a sorted run comes to after about that many blocks, or null if it ends before. */
     public byte @Nullable [] reach(Run run, List<KeyRange> ranges, int blocks) {
-        return Reach.keyAfter(blocks, run, Span.of(Layout.SORTED, ranges),
-                shard -> ShardReader.open(store, cache, limits, Layout.SORTED, shard.address()).directory());
+        return Reach.keyAfter(
+                blocks,
+                run,
+                Span.of(Layout.SORTED, ranges),
+                shard -> ShardReader.open(store, cache, limits, Layout.SORTED, shard.address())
+                        .directory());
     }
 
     /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */

@@ -1,6 +1,5 @@
 package io.tidemark.format.schema;
 
-import java.util.Arrays;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.math.BigDecimal;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;

@@ -108,7 +108,8 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     /** The first key after all those whose first columns equal the values. */
     private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, Object[] values) {
         byte[] lowest = encoder.range(values, null).from();
-        return (values.length == index.columns().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest)).to();
+        return (values.length == index.columns().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest))
+                .to();
     }
 
     private static KeyRange intersect(KeyRange a, KeyRange b) {

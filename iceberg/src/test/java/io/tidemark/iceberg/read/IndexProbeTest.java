@@ -19,7 +19,8 @@ class IndexProbeTest {
 
     @Test
     void aFilterOnTheFirstColumnFindsEveryValueOfTheLast() {
-        for (ColumnFilter filter : List.of(new ColumnFilter.OneOf(DEPOT, List.of("a")), new ColumnFilter.To(DEPOT, "a", true))) {
+        for (ColumnFilter filter :
+                List.of(new ColumnFilter.OneOf(DEPOT, List.of("a")), new ColumnFilter.To(DEPOT, "a", true))) {
             assertThat(finds(filter, "a", new UUID(-1, -1))).isTrue();
             assertThat(finds(filter, "a0", new UUID(0, 0))).isFalse();
         }
@@ -27,7 +28,8 @@ class IndexProbeTest {
 
     private static boolean finds(ColumnFilter filter, Object... row) {
         byte[] key = new KeyEncoder(INDEX.columns()).encode(row);
-        Condition.Encoded ranges = (Condition.Encoded) IndexProbe.of(INDEX, List.of(filter)).orElseThrow().condition();
+        Condition.Encoded ranges = (Condition.Encoded)
+                IndexProbe.of(INDEX, List.of(filter)).orElseThrow().condition();
         return ranges.ranges().stream().anyMatch(range -> range.contains(key, 0, key.length));
     }
 }

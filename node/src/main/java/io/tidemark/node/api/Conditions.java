@@ -84,6 +84,7 @@ final class Conditions {
 
     private static TidemarkException wrongLength(JsonNode value, List<Column> columns) {
         return ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + ": the index is on "
-                + columns.stream().map(Column::name).toList() + ", so give an array with a value for each, or for the first few");
+                + columns.stream().map(Column::name).toList()
+                + ", so give an array with a value for each, or for the first few");
     }
 }

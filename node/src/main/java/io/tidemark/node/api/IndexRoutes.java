@@ -60,7 +60,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
                 request.integer(RATE, 1).orElse(NO_LIMIT),
-request.optionalTexts("include").orElse(null));
+                request.optionalTexts("include").orElse(null));
         long instant = Target.of(server, exchange).execute(new CreateIndex(plan));
         LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
         return view(exchange, plan.name());

@@ -84,7 +84,9 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 "at_time",
                 "columns",
                 "limit",
-                "after", "order", "count",
+                "after",
+                "order",
+                "count",
                 "addresses",
                 "explain");
         RowReply reply = new RowReply(exchange, scheduler);
@@ -171,8 +173,11 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 request.integer("limit", 0),
                 request.optionalText("after"));
         options = request.flag("addresses") ? options.withAddresses() : options;
-        options = request.optionalText("order").map(ReadRoutes::order).map(options::withOrder).orElse(options);
-return request.flag("explain") ? options.withExplain() : options;
+        options = request.optionalText("order")
+                .map(ReadRoutes::order)
+                .map(options::withOrder)
+                .orElse(options);
+        return request.flag("explain") ? options.withExplain() : options;
     }
 
     private static ReadOptions.Order order(String name) {

@@ -1,9 +1,9 @@
 package io.tidemark.node.api;
 
-import io.tidemark.format.run.Included;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.http.Json;
@@ -69,8 +69,10 @@ record Views(Server server, boolean hasWorkers) {
         ObjectNode view = Json.object()
                 .put("name", index.name())
                 .putPOJO("columns", names(index.spec().columns()))
-                .putPOJO("include", names(index.spec().included() instanceof Included some ? some.askedColumns() : List.of()))
-.put("layout", lowerCase(index.spec().layout()))
+                .putPOJO(
+                        "include",
+                        names(index.spec().included() instanceof Included some ? some.askedColumns() : List.of()))
+                .put("layout", lowerCase(index.spec().layout()))
                 .put("max_rows_per_second", index.maxRowsPerSecond() == 0 ? null : index.maxRowsPerSecond())
                 .put("state", lowerCase(index.status()))
                 .put("reason", index.reason())

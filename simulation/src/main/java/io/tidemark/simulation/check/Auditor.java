@@ -7,7 +7,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;

@@ -233,7 +233,8 @@ public final class Client {
             checkFresh(floor, instant);
         }
         Reply whole = new Reply(instant, rows, page.stats(), Optional.empty());
-if (question == null) { oracle.model().check("a scan", instant, row -> true, rows);
+        if (question == null) {
+            oracle.model().check("a scan", instant, row -> true, rows);
         } else {
             Violation.unless(
                     oracle.anyStateSince(
@@ -243,8 +244,8 @@ if (question == null) { oracle.model().check("a scan", instant, row -> true, row
                                     .isPresent()),
                     () -> "Index " + question.index() + " answered, and was not ready");
             question.check(oracle.model(), whole);
-}
-return whole;
+        }
+        return whole;
     }
 
     public void verify(String index) {
@@ -267,15 +268,11 @@ return whole;
     private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
         return ask("read", (server, host) -> {
             TableReader reader = readerOn(server);
-            return Reply.drain(
-                    question == null
-                            ? reader.scan(options)
-                            : question.ask(reader, options),
-                    () -> {
-                        if (dawdling.isPositive()) {
-                            host.sleep(dawdling);
-                        }
-                    });
+            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {
+                if (dawdling.isPositive()) {
+                    host.sleep(dawdling);
+                }
+            });
         });
     }
 

@@ -25,7 +25,10 @@ public record Manner(List<String> names, List<Integer> positions, boolean inInde
 
     static Manner random(Dice dice, Schema schema, IndexSpec index) {
         List<Column> columns = index.included() instanceof Included included && dice.chance(0.7)
-                ? Stream.of(index.columns(), included.askedColumns(), dice.nextBoolean() ? schema.keyColumns() : List.<Column>of())
+                ? Stream.of(
+                                index.columns(),
+                                included.askedColumns(),
+                                dice.nextBoolean() ? schema.keyColumns() : List.<Column>of())
                         .flatMap(List::stream)
                         .distinct()
                         .toList()
@@ -51,7 +54,9 @@ public record Manner(List<String> names, List<Integer> positions, boolean inInde
 
     void check(Question question, Reply reply) {
         Violation.unless(!covered() || reply.stats().dataReads() == 0, () -> "Rows were fetched for " + question);
-        List<Integer> indexed = covered() ? IntStream.range(0, question.positions().size()).boxed().toList() : question.positions();
+        List<Integer> indexed = covered()
+                ? IntStream.range(0, question.positions().size()).boxed().toList()
+                : question.positions();
         Comparator<@Nullable Object> byValue = Comparator.nullsFirst(Cells::compare);
         for (int row = 1; inIndexOrder && row < reply.rows().size(); row++) {
             List<@Nullable Object> before = Cells.pick(reply.rows().get(row - 1), indexed);

@@ -1,9 +1,9 @@
 package io.tidemark.simulation.model;
 
-import io.tidemark.engine.lookup.TableReader;
-import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -16,7 +16,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A lookup, and the same condition as a plain test of a row. */
-public record Question(String index, List<Integer> positions, Condition condition, Manner manner) { public static Question of(Schema schema, Index index, Condition condition) {
+public record Question(String index, List<Integer> positions, Condition condition, Manner manner) {
+    public static Question of(Schema schema, Index index, Condition condition) {
         return new Question(index.name(), positionsOf(schema, index.spec().columns()), condition, Manner.PLAIN);
     }
 
@@ -51,7 +52,9 @@ public record Question(String index, List<Integer> positions, Condition conditio
             }
         }
         if (index.spec().layout() == Layout.SORTED && positions.size() > 1 && dice.chance(0.3)) {
-            condition = new Condition.In(values.stream().map(value -> Arrays.copyOf(value, dice.between(1, 2))).toList());
+            condition = new Condition.In(values.stream()
+                    .map(value -> Arrays.copyOf(value, dice.between(1, 2)))
+                    .toList());
         }
         return new Question(index.name(), positions, condition, Manner.random(dice, schema, index.spec()));
     }

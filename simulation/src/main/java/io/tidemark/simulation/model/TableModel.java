@@ -1,6 +1,5 @@
 package io.tidemark.simulation.model;
 
-import java.util.function.UnaryOperator;
 import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a table at each instant, from nothing but what writers asked for and the order of their commits. */
@@ -116,7 +116,12 @@ public final class TableModel {
         check(what, instant, matches, row -> row, answer);
     }
 
-    void check(Object what, long instant, Predicate<List<@Nullable Object>> matches, UnaryOperator<List<@Nullable Object>> select, List<List<@Nullable Object>> answer) {
+    void check(
+            Object what,
+            long instant,
+            Predicate<List<@Nullable Object>> matches,
+            UnaryOperator<List<@Nullable Object>> select,
+            List<List<@Nullable Object>> answer) {
         Map<List<@Nullable Object>, Integer> surplus = new LinkedHashMap<>();
         answer.forEach(row -> surplus.merge(row, 1, Integer::sum));
         rowsAt(instant).stream().filter(matches).map(select).forEach(row -> surplus.merge(row, -1, Integer::sum));

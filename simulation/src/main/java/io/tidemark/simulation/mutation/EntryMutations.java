@@ -29,12 +29,18 @@ final class EntryMutations {
                     "entry-window",
                     "A full window of entries is followed by one that starts after its last entry",
                     "Start after its last key",
-                    new Edit("EntryWindow", "ceiling = entries.getLast();", "ceiling = Entry.endOf(entries.getLast().key());")),
+                    new Edit(
+                            "EntryWindow",
+                            "ceiling = entries.getLast();",
+                            "ceiling = Entry.endOf(entries.getLast().key());")),
             new Mutation(
                     "leading-equality",
                     "An equality on an index's first columns finds only whole values",
                     "Leave out the value's terminator",
-                    new Edit("KeyEncoder", ": KeyRange::startingWith", ": key -> KeyRange.startingWith(Arrays.copyOf(key, key.length - 1))")));
+                    new Edit(
+                            "KeyEncoder",
+                            ": KeyRange::startingWith",
+                            ": key -> KeyRange.startingWith(Arrays.copyOf(key, key.length - 1))")));
 
     private EntryMutations() {}
 }

@@ -225,7 +225,14 @@ final class Mutations {
                     new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
 
     static final List<Mutation> ALL = Stream.of(
-                    TIMELINE, TABLES, SettlingMutations.ALL, INDEXES, CLEANUP, NEIGHBOURS, FollowMutations.ALL, EntryMutations.ALL)
+                    TIMELINE,
+                    TABLES,
+                    SettlingMutations.ALL,
+                    INDEXES,
+                    CLEANUP,
+                    NEIGHBOURS,
+                    FollowMutations.ALL,
+                    EntryMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -1,8 +1,5 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.engine.command.CreateIndex;
-import java.util.stream.Stream;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.AbortIndex;
@@ -10,6 +7,7 @@ import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.LimitIndex;
@@ -21,10 +19,12 @@ import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.world.Dice;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds, limits, aborts and drops indexes, adds columns, asks for compaction and cleanup, and may drop the table. */
 final class Operator {
@@ -91,12 +91,16 @@ final class Operator {
         if (schema.keyed() && dice.chance(0.3)) {
             columns = schema.keyColumns().stream().map(Column::name).toList();
             layout = dice.among(Layout.HASH, Layout.HASH, Layout.SORTED);
-}
+        }
         List<String> include = layout == Layout.SORTED && dice.chance(0.6)
-? Stream.of("serial", dice.oneOf(schema.columns()).name()).distinct().toList() : List.of();
-// The name says what the index is, so a question stays valid if it is dropped and built again.
+                ? Stream.of("serial", dice.oneOf(schema.columns()).name())
+                        .distinct()
+                        .toList()
+                : List.of();
+        // The name says what the index is, so a question stays valid if it is dropped and built again.
         String name = String.join("-", columns) + "." + layout + "." + String.join("-", include);
-client.execute(new CreateIndex(new IndexPlanned(client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include)));
+        client.execute(new CreateIndex(new IndexPlanned(
+                client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include)));
     }
 
     private void alter(Index index) {

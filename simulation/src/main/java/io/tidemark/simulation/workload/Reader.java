@@ -60,8 +60,12 @@ final class Reader {
         Reply reply = client.read(question, options, dice.chance(0.2) ? dice.millis(20, 3000) : Duration.ZERO);
         if (index != null) {
             world.reachIf(reply.instant() < index.id(), RarePath.LOOKUP_BEFORE_THE_PLAN);
-            world.reachIf(question != null && question.manner().covered() && !reply.rows().isEmpty(), RarePath.LOOKUP_COVERED);
-world.reachIf(reply.stats().filesScanned() > 0, RarePath.LOOKUP_READ_DEBT);
+            world.reachIf(
+                    question != null
+                            && question.manner().covered()
+                            && !reply.rows().isEmpty(),
+                    RarePath.LOOKUP_COVERED);
+            world.reachIf(reply.stats().filesScanned() > 0, RarePath.LOOKUP_READ_DEBT);
         }
     }
 

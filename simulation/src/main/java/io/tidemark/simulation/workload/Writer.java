@@ -1,10 +1,10 @@
 package io.tidemark.simulation.workload;
 
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Cargo;
@@ -73,7 +73,11 @@ final class Writer {
             spec = client.table().spec();
         }
         TableSpec known = unaware && dice.nextBoolean()
-                ? new TableSpec(spec.id(), spec.instant(), spec.schema(), dice.nextBoolean() ? List.of() : asFirstReleaseSees(spec))
+                ? new TableSpec(
+                        spec.id(),
+                        spec.instant(),
+                        spec.schema(),
+                        dice.nextBoolean() ? List.of() : asFirstReleaseSees(spec))
                 : spec;
         int count = dice.among(1, 1, 1, 2, 3);
         int files = unaware && dice.chance(0.3) ? dice.between(1, count) : 0;
@@ -112,6 +116,8 @@ final class Writer {
 
     /** A writer of release 0.1 ignores what an index includes. */
     private static List<IndexSpec> asFirstReleaseSees(TableSpec table) {
-        return table.indexes().stream().map(index -> new IndexSpec(index.id(), index.layout(), index.columns())).toList();
+        return table.indexes().stream()
+                .map(index -> new IndexSpec(index.id(), index.layout(), index.columns()))
+                .toList();
     }
 }

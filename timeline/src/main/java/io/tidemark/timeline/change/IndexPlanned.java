@@ -1,8 +1,8 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.format.run.Included;
-import io.tidemark.core.Since;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
+import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
@@ -30,12 +30,15 @@ public record IndexPlanned(
         String name,
         List<String> columns,
         @Nullable Layout layout,
-        long maxRowsPerSecond, @Since(1) @Nullable List<String> include) implements Change {
+        long maxRowsPerSecond,
+        @Since(1) @Nullable List<String> include)
+        implements Change {
     public IndexPlanned {
         include = include == null || include.isEmpty() ? null : include;
     }
 
-    public IndexPlanned(String requestId, String name, List<String> columns, @Nullable Layout layout, long maxRowsPerSecond) {
+    public IndexPlanned(
+            String requestId, String name, List<String> columns, @Nullable Layout layout, long maxRowsPerSecond) {
         this(requestId, name, columns, layout, maxRowsPerSecond, null);
     }
 
@@ -74,7 +77,9 @@ public record IndexPlanned(
         List<Column> indexed = held(draft, columns);
         Included included = include == null ? null : Included.of(indexed, held(draft, include), schema.keyColumns());
 
-        Layout chosen = included != null ? Layout.SORTED : Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
+        Layout chosen = included != null
+                ? Layout.SORTED
+                : Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
         IndexPlan plan = new IndexPlan(
                 name,
                 new IndexSpec(draft.instant, chosen, indexed, included),

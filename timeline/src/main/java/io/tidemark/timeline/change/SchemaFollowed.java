@@ -1,7 +1,7 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Included;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
@@ -9,7 +9,6 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -39,7 +38,8 @@ public record SchemaFollowed(Schema schema) implements Change {
             }
         }
         // A dropped column keeps its place in the entries, where new files give it null.
-        Included included = old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
+        Included included =
+                old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
         IndexSpec adapted = new IndexSpec(old.id(), old.layout(), now(old.columns()), included);
         if (typesOf(adapted).equals(typesOf(old))) {
             draft.updateIndex(index.id(), renamed -> renamed.withSpec(adapted));
@@ -54,7 +54,13 @@ public record SchemaFollowed(Schema schema) implements Change {
         draft.skipTo(draft.instant + 1);
         IndexSpec spec = old.spec();
         List<String> include = spec.included() instanceof Included some ? namesNow(some.askedColumns()) : null;
-        new IndexPlanned(old.plan().requestId(), old.name(), namesNow(spec.columns()), spec.layout(), old.maxRowsPerSecond(), include)
+        new IndexPlanned(
+                        old.plan().requestId(),
+                        old.name(),
+                        namesNow(spec.columns()),
+                        spec.layout(),
+                        old.maxRowsPerSecond(),
+                        include)
                 .apply(draft);
         draft.updateIndex(
                 draft.instant,
@@ -73,7 +79,10 @@ public record SchemaFollowed(Schema schema) implements Change {
     }
 
     private List<String> namesNow(List<Column> old) {
-        return old.stream().flatMap(column -> now(column).stream()).map(Column::name).toList();
+        return old.stream()
+                .flatMap(column -> now(column).stream())
+                .map(Column::name)
+                .toList();
     }
 
     private static List<Type> typesOf(IndexSpec index) {

@@ -1,8 +1,6 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.schema.Column;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,13 +103,8 @@ public record Index(
 
     /** For columns that give the same keys. */
     public Index withSpec(IndexSpec renamed) {
-        IndexPlan changed = new IndexPlan(
-                name(),
-                renamed,
-                plan.requestId(),
-                plan.timeMillis(),
-                plan.fileIds(),
-                plan.rows());
+        IndexPlan changed =
+                new IndexPlan(name(), renamed, plan.requestId(), plan.timeMillis(), plan.fileIds(), plan.rows());
         return new Index(
                 changed, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, coverage, duplicateKeys);
     }

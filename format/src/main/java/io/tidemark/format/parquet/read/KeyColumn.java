@@ -1,13 +1,13 @@
 package io.tidemark.format.parquet.read;
 
 import io.tidemark.format.key.KeyBatch;
-import java.util.function.Supplier;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Type;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one flat column's part of each key straight from its pages. */
@@ -60,8 +60,8 @@ final class KeyColumn {
         keys.clear();
         if (pages == null) {
             KeyBatch constant = known.batch();
- for (int i = 0; i < rows; i++) {
- keys.putEncoded(constant, 0);
+            for (int i = 0; i < rows; i++) {
+                keys.putEncoded(constant, 0);
                 keys.endKey();
             }
             return keys;

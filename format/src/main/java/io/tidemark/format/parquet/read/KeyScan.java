@@ -27,8 +27,11 @@ public final class KeyScan {
         this.keyColumns = keyColumns;
         this.groups = new GroupScan(file, projection, file.stored().heapRoom());
         for (int i = 0; i < projected.size(); i++) {
-            columns.add(new KeyColumn(projected.get(i).type(), projection.reader(i), i == keyColumns - 1 || i == projected.size() - 1,
-            i < keyColumns ? KeyBuffer::new : KeyBuffer::keepingSignedZeros));
+            columns.add(new KeyColumn(
+                    projected.get(i).type(),
+                    projection.reader(i),
+                    i == keyColumns - 1 || i == projected.size() - 1,
+                    i < keyColumns ? KeyBuffer::new : KeyBuffer::keepingSignedZeros));
         }
     }
 
@@ -72,8 +75,7 @@ public final class KeyScan {
                 for (KeyColumn column : columns) {
                     rows = Math.min(rows, column.available(BATCH_BYTES));
                 }
-                consumer.accept(
-                        encode(rows));
+                consumer.accept(encode(rows));
                 left -= rows;
             }
         }
@@ -82,7 +84,9 @@ public final class KeyScan {
 
     private KeyBatch encode(int rows) {
         KeyBatch keys = join(columns.subList(0, keyColumns), rows, joined);
-        return keyColumns == columns.size() ? keys : covering.join(keys, join(columns.subList(keyColumns, columns.size()), rows, joinedCarried));
+        return keyColumns == columns.size()
+                ? keys
+                : covering.join(keys, join(columns.subList(keyColumns, columns.size()), rows, joinedCarried));
     }
 
     private static KeyBatch join(List<KeyColumn> parts, int rows, KeyBuffer target) {

@@ -1,15 +1,14 @@
 package io.tidemark.format.parquet.value;
 
-import io.tidemark.format.schema.Values;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.page.PlainValues;
+import io.tidemark.format.schema.Values;
 import java.util.Arrays;
 
 /** Text and binary, whose keys are their stored bytes. */
 enum BytesConversion implements Conversion {
     TEXT,
     BINARY;
-
 
     @Override
     public Object value(byte[] bytes, int start, int length) {
