@@ -73,7 +73,7 @@ record FileBinding(SourceFile file, SourceLayout layout) {
 
     /** From the text of Iceberg's internal value, in which times are numbers and bytes are hex, to a binding's. */
     private static String constant(NestedField field, String text) {
-        Type type = IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
+        Type type = SourceLayout.optionalColumns(new org.apache.iceberg.Schema(field))
                 .getFirst()
                 .type();
         Object internal = switch (field.type().typeId()) {

@@ -74,7 +74,19 @@ record SourceLayout(
         for (String flag : List.of("required", "element-required", "value-required")) {
             json.findParents(flag).forEach(field -> ((ObjectNode) field).put(flag, false));
         }
-        return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
+        replaceTypes(json);
+return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
+}
+
+/** Three types that tables of our own lack are read as what their files store. */
+private static void replaceTypes(JsonNode json) {
+for (String role : List.of("type", "element", "key", "value")) {
+String type = json.path(role).asText();
+if (type.matches("time|timestamp(tz)?_ns|fixed.*")) {
+((ObjectNode) json).put(role, type.startsWith("fixed") ? "binary" : "long");
+}
+}
+json.forEach(SourceLayout::replaceTypes);
     }
 
     Column flatColumn(int id) {
@@ -83,6 +95,6 @@ record SourceLayout(
             throw ErrorCode.INVALID.error("Cannot apply equality deletes on field " + id
                     + ": it is nested, or in no schema of the source. Rewrite the data files that they apply to.");
         }
-        return IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field)).getFirst();
+        return optionalColumns(new org.apache.iceberg.Schema(field)).getFirst();
     }
 }

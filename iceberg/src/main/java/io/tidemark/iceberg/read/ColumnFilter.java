@@ -7,6 +7,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
 import java.util.List;
+import org.apache.iceberg.types.Type.TypeID;
 import java.util.Optional;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
@@ -42,22 +43,19 @@ sealed interface ColumnFilter {
             return Optional.empty();
         }
         return view.schema().columns().stream()
-                .filter(column -> column.id() == reference.fieldId() && unambiguous(column, unbound))
+                .filter(column -> column.id() == reference.fieldId() && unambiguous(reference.type().typeId(), unbound))
                 .findFirst()
                 .flatMap(column -> Optional.ofNullable(of(column, predicate)));
     }
 
     /** The predicate as Iceberg can prune by it, or true if clients mean different things by it. */
     static Expression trusted(UnboundPredicate<?> unbound, org.apache.iceberg.Schema schema, boolean caseSensitive) {
-        if (!(bind(unbound, schema, caseSensitive) instanceof BoundPredicate<?> bound)) {
-            return Expressions.alwaysTrue();
-        }
-        NestedField field = NestedField.optional(1, "term", bound.term().type());
-        if (unbound.literals() != null
-                && !unambiguous(
-                        IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
-                                .getFirst(),
-                        unbound)) {
+        Expression result = bind(unbound, schema, caseSensitive);
+if (!(result instanceof BoundPredicate<?> bound)) {
+return result.op() == Expression.Operation.FALSE ? result : Expressions.alwaysTrue();
+}
+        
+        if (!unambiguous(bound.term().type().typeId(), unbound)) {
             return Expressions.alwaysTrue();
         }
         return zoned(bound.term(), unbound) ? inUtc(unbound) : unbound;
@@ -91,10 +89,10 @@ sealed interface ColumnFilter {
     }
 
     /** Clients disagree on how to write bytes in JSON, and a decimal that came as a double may have lost digits. */
-    private static boolean unambiguous(Column column, UnboundPredicate<?> unbound) {
+    private static boolean unambiguous(TypeID type, UnboundPredicate<?> unbound) {
         return unbound.literals() == null
-                || (column.type() != Type.Primitive.BINARY
-                        && (IcebergSchemas.floating(column)
+                || (type != TypeID.BINARY && type != TypeID.FIXED
+                        && (type == TypeID.FLOAT || type == TypeID.DOUBLE
                                 || unbound.literals().stream()
                                         .noneMatch(literal -> literal.value() instanceof Double)));
     }
