@@ -13,6 +13,7 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Verification;
 import io.tidemark.client.http.Json;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.run.Layout;
 import io.tidemark.interop.source.CommitStream;
@@ -82,6 +83,9 @@ final class FollowBench implements Callable<Integer> {
                     "The writer merges manifests when it has this many. At Iceberg's 100, a p99 is by chance either a merge or not.")
     private int mergeCount = 100;
 
+    @Option(names = "--start-only", description = "Ends once the table has the source's snapshot.")
+    private boolean startOnly;
+
     @Option(names = "--store-delay", description = "Adds S3's latency to each request of the nodes.")
     private boolean storeDelay;
 
@@ -114,23 +118,34 @@ final class FollowBench implements Callable<Integer> {
                 long startNanos = System.nanoTime();
                 Table table = client.follow("parcels", "lake", ParcelSource.NAME, null);
                 report.put("start_seconds", Window.since(startNanos).seconds());
-                compareBuilds(client, table, source);
-                CommitStream stream = new CommitStream(source, scheduler, rate, deletes);
-                List<CompletableFuture<?>> reading = IntStream.range(0, readers)
-                        .<CompletableFuture<?>>mapToObj(_ -> scheduler.start(() -> lookUpUntilDone(table)))
-                        .toList();
-                stream.runUntilCovered(WARM_UP, table::info);
-                measureFollowing(stream, table, cluster, catalog);
-                measureRise(stream, cluster);
-                done = true;
-                reading.forEach(scheduler::await);
-                report.put("ok", isExact(table, source));
+                if (startOnly) {
+                    report.put("ok", table.info().storedRows() == source.liveRows());
+                } else {
+                    compareBuilds(client, table, source);
+                    measureUnderCommits(table, source, cluster, catalog, scheduler);
+                }
             } finally {
                 cluster.down();
             }
         }
         System.out.println(report);
         return report.path("ok").asBoolean() ? 0 : 1;
+    }
+
+    private void measureUnderCommits(
+            Table table, ParcelSource source, LocalCluster cluster, RestCatalogServer catalog, Scheduler scheduler)
+            throws IOException {
+
+        CommitStream stream = new CommitStream(source, scheduler, rate, deletes);
+        List<CompletableFuture<?>> reading = IntStream.range(0, readers)
+                .<CompletableFuture<?>>mapToObj(_ -> scheduler.start(() -> lookUpUntilDone(table)))
+                .toList();
+        stream.runUntilCovered(WARM_UP, table::info);
+        measureFollowing(stream, table, cluster, catalog);
+        measureRise(stream, cluster);
+        done = true;
+        reading.forEach(scheduler::await);
+        report.put("ok", isExact(table, source));
     }
 
     private void compareBuilds(TidemarkClient client, Table followed, ParcelSource source) {

@@ -354,25 +354,42 @@ class FollowTest {
     }
 
     @Test
-void timesAndFixedBytesAreReadAsStoredAndADefaultIsRefused() throws IOException {
-create(3);
-source.updateSchema().addColumn("due", Types.TimeType.get()).addColumn("digest", Types.FixedType.ofLength(2)).commit();
-Record row = org.apache.iceberg.data.GenericRecord.create(source.schema()).copy(Map.of("id", 1, "region", "north", "due", java.time.LocalTime.of(0, 1), "digest", new byte[] {1, 2}));
-var writer = org.apache.iceberg.parquet.Parquet.writeData(source.io().newOutputFile(source.location() + "/data/odd.parquet")).forTable(source).withPartition(DataFiles.data(source.spec(), "region=north")).createWriterFunc(org.apache.iceberg.data.parquet.GenericParquetWriter::create).<Record>build();
-try (writer) {
-writer.write(row);
-}
-source.newAppend().appendFile(writer.toDataFile()).commit();
-follow();
-try (Rows rows = index("id").lookup(Match.equalTo(1), Read.latest().columns("due", "digest")); RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
-assertThat(rows.stream().findFirst().orElseThrow()).containsExactly(60_000_000L, new byte[] {1, 2});
-assertThat(tidemark.loadTable(TableIdentifier.of("default", name)).newScan().filter(Expressions.equal("due", "00:01:00")).planFiles()).hasSize(1);
-}
-source.updateSchema().addColumn("rank", Types.IntegerType.get(), Expressions.lit(5)).commit();
-assertFails(ErrorCode.NOT_READY, "'rank': default values are not supported", () -> cluster.scan(name));
-}
+    void timesAndFixedBytesAreReadAsStoredAndADefaultIsRefused() throws IOException {
+        create(3);
+        source.updateSchema()
+                .addColumn("due", Types.TimeType.get())
+                .addColumn("digest", Types.FixedType.ofLength(2))
+                .commit();
+        Record row = org.apache.iceberg.data.GenericRecord.create(source.schema())
+                .copy(Map.of(
+                        "id", 1, "region", "north", "due", java.time.LocalTime.of(0, 1), "digest", new byte[] {1, 2}));
+        var writer = org.apache.iceberg.parquet.Parquet.writeData(
+                        source.io().newOutputFile(source.location() + "/data/odd.parquet"))
+                .forTable(source)
+                .withPartition(DataFiles.data(source.spec(), "region=north"))
+                .createWriterFunc(org.apache.iceberg.data.parquet.GenericParquetWriter::create)
+                .<Record>build();
+        try (writer) {
+            writer.write(row);
+        }
+        source.newAppend().appendFile(writer.toDataFile()).commit();
+        follow();
+        try (Rows rows = index("id").lookup(Match.equalTo(1), Read.latest().columns("due", "digest"));
+                RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(rows.stream().findFirst().orElseThrow()).containsExactly(60_000_000L, new byte[] {1, 2});
+            assertThat(tidemark.loadTable(TableIdentifier.of("default", name))
+                            .newScan()
+                            .filter(Expressions.equal("due", "00:01:00"))
+                            .planFiles())
+                    .hasSize(1);
+        }
+        source.updateSchema()
+                .addColumn("rank", Types.IntegerType.get(), Expressions.lit(5))
+                .commit();
+        assertFails(ErrorCode.NOT_READY, "'rank': default values are not supported", () -> cluster.scan(name));
+    }
 
-@Test
+    @Test
     void migratedFilesAreReadByTheNameMappingAndTheirPartition() throws IOException {
         create(2);
         source.updateProperties()
@@ -554,8 +571,9 @@ assertFails(ErrorCode.NOT_READY, "'rank': default values are not supported", () 
                             .filter(Expressions.equal("region", "south"))
                             .planFiles())
                     .hasSize(1);
-            assertThat(served.newScan().filter(Expressions.isNull("number")).planFiles()).isEmpty();
-assertThat(source.newScan().filter(Expressions.equal("number", 1)).planFiles())
+            assertThat(served.newScan().filter(Expressions.isNull("number")).planFiles())
+                    .isEmpty();
+            assertThat(source.newScan().filter(Expressions.equal("number", 1)).planFiles())
                     .hasSize(4);
             assertThat(served.newScan().filter(Expressions.equal("number", 1)).planFiles())
                     .hasSize(1);

@@ -32,7 +32,7 @@ final class Mirror {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MOST_STEPS = 64;
     private static final double ENTRIES_PER_TASK = 20_000;
-    private static final int FOOTERS_PER_TASK = 1_000;
+    private static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;

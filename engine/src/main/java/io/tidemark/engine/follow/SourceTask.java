@@ -35,6 +35,6 @@ public interface SourceTask<R> extends Task<R> {
 
     /** Small reads mostly wait, unless the store is a folder. */
     static int parallelReads(NodeContext node) {
-        return node.store().distance().near() ? 4 : 64;
+        return node.store().distance().near() ? 4 : 256;
     }
 }

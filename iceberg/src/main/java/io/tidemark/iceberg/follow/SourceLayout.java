@@ -75,18 +75,18 @@ record SourceLayout(
             json.findParents(flag).forEach(field -> ((ObjectNode) field).put(flag, false));
         }
         replaceTypes(json);
-return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
-}
+        return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
+    }
 
-/** Three types that tables of our own lack are read as what their files store. */
-private static void replaceTypes(JsonNode json) {
-for (String role : List.of("type", "element", "key", "value")) {
-String type = json.path(role).asText();
-if (type.matches("time|timestamp(tz)?_ns|fixed.*")) {
-((ObjectNode) json).put(role, type.startsWith("fixed") ? "binary" : "long");
-}
-}
-json.forEach(SourceLayout::replaceTypes);
+    /** Three types that tables of our own lack are read as what their files store. */
+    private static void replaceTypes(JsonNode json) {
+        for (String role : List.of("type", "element", "key", "value")) {
+            String type = json.path(role).asText();
+            if (type.matches("time|timestamp(tz)?_ns|fixed.*")) {
+                ((ObjectNode) json).put(role, type.startsWith("fixed") ? "binary" : "long");
+            }
+        }
+        json.forEach(SourceLayout::replaceTypes);
     }
 
     Column flatColumn(int id) {

@@ -7,7 +7,6 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
 import java.util.List;
-import org.apache.iceberg.types.Type.TypeID;
 import java.util.Optional;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
@@ -15,7 +14,7 @@ import org.apache.iceberg.expressions.BoundTerm;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.UnboundPredicate;
-import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.TimestampType;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,8 @@ sealed interface ColumnFilter {
             return Optional.empty();
         }
         return view.schema().columns().stream()
-                .filter(column -> column.id() == reference.fieldId() && unambiguous(reference.type().typeId(), unbound))
+                .filter(column -> column.id() == reference.fieldId()
+                        && unambiguous(reference.type().typeId(), unbound))
                 .findFirst()
                 .flatMap(column -> Optional.ofNullable(of(column, predicate)));
     }
@@ -51,10 +51,10 @@ sealed interface ColumnFilter {
     /** The predicate as Iceberg can prune by it, or true if clients mean different things by it. */
     static Expression trusted(UnboundPredicate<?> unbound, org.apache.iceberg.Schema schema, boolean caseSensitive) {
         Expression result = bind(unbound, schema, caseSensitive);
-if (!(result instanceof BoundPredicate<?> bound)) {
-return result.op() == Expression.Operation.FALSE ? result : Expressions.alwaysTrue();
-}
-        
+        if (!(result instanceof BoundPredicate<?> bound)) {
+            return result.op() == Expression.Operation.FALSE ? result : Expressions.alwaysTrue();
+        }
+
         if (!unambiguous(bound.term().type().typeId(), unbound)) {
             return Expressions.alwaysTrue();
         }
@@ -91,8 +91,10 @@ return result.op() == Expression.Operation.FALSE ? result : Expressions.alwaysTr
     /** Clients disagree on how to write bytes in JSON, and a decimal that came as a double may have lost digits. */
     private static boolean unambiguous(TypeID type, UnboundPredicate<?> unbound) {
         return unbound.literals() == null
-                || (type != TypeID.BINARY && type != TypeID.FIXED
-                        && (type == TypeID.FLOAT || type == TypeID.DOUBLE
+                || (type != TypeID.BINARY
+                        && type != TypeID.FIXED
+                        && (type == TypeID.FLOAT
+                                || type == TypeID.DOUBLE
                                 || unbound.literals().stream()
                                         .noneMatch(literal -> literal.value() instanceof Double)));
     }
