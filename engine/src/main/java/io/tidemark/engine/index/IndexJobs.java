@@ -69,7 +69,7 @@ public final class IndexJobs {
                         term.whenever("Paying the debt of" + subject, owes, PAUSE, debt::payInBackground),
                         term.whenever("Merging" + subject, () -> is(id, runs::mayNeedMerges), PAUSE, runs::startMerges),
                         term.whenever(
-                                "Counting the duplicates of" + subject, duplicates::due, PAUSE, duplicates::step)));
+                                "Counting the duplicates of" + subject, duplicates::due, PAUSE, duplicates::attempt)));
     }
 
     private boolean is(long id, Predicate<Index> test) {

@@ -1,13 +1,15 @@
 package io.tidemark.engine.verify;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Output;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
@@ -20,42 +22,66 @@ public final class BoardSurveyors implements Surveyors {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int TASKS_OF_A_LARGE_TABLE = 16;
 
-    private final Scheduler scheduler;
+    private final NodeContext node;
     private final TaskBoard board;
     private final Lifetime lifetime;
+    private final TableState state;
+    private final boolean unasked;
     private final Map<Class<?>, TaskGroup> groups = new ConcurrentHashMap<>();
 
-    private BoardSurveyors(Scheduler scheduler, TaskBoard board, Lifetime lifetime) {
-        this.scheduler = scheduler;
+    private BoardSurveyors(NodeContext node, TaskBoard board, Lifetime lifetime, TableState state, boolean unasked) {
+        this.node = node;
         this.board = board;
         this.lifetime = lifetime;
+        this.state = state;
+        this.unasked = unasked;
     }
 
-    /** Null if the work is better done on the server. */
+    /** Null if the work is better done on the server. The state has the caller's pin. */
     public static @Nullable Surveyors ifWorthwhile(
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
         boolean worthwhile = state.files().live().rows()
                 > TASKS_OF_A_LARGE_TABLE * node.settings().taskRows();
-        return worthwhile ? new BoardSurveyors(node.scheduler(), board, lifetime) : null;
+        return worthwhile ? new BoardSurveyors(node, board, lifetime, state, false) : null;
+    }
+
+    /** For work that takes half of the slots, and fails rather than fall to the server. */
+    static Surveyors unasked(Term term, TableState pinned) {
+        return new BoardSurveyors(term.node(), term.board(), term.lifetime(), pinned, true);
     }
 
     @Override
     public int slots() {
-        return board.slots();
+        return unasked ? Math.max(1, board.slots() / 2) : board.slots();
+    }
+
+    @Override
+    public long taskRows() {
+        return node.settings().taskRows();
+    }
+
+    /** A cleanup that takes this name for garbage has begun after the caller's pin, and so waits for it. */
+    @Override
+    public Slice share(byte[] bytes) {
+        String location = new Output(state.paths().workPrefix(state.instant()))
+                .names(node, "roster")
+                .get();
+        node.store().put(location, bytes);
+        return new Slice(location, 0, bytes.length);
     }
 
     @Override
     public <R> R take(Survey<R> survey) {
-        TaskGroup group = groups.computeIfAbsent(survey.resultType(), _ -> new TaskGroup(Lane.UPKEEP));
-        CompletableFuture<Result> result = board.submit(new TakeSurvey<>(survey), group);
+        TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
+        CompletableFuture<Result> result = board.submit(state.id(), new TakeSurvey<>(survey), group, null);
         try {
-            while (!scheduler.awaitDone(result, CHECK_INTERVAL)) {
-                scheduler.betweenSteps();
-                if (slots() == 0 || !lifetime.alive()) {
+            while (!node.scheduler().awaitDone(result, CHECK_INTERVAL)) {
+                node.scheduler().betweenSteps();
+                if (board.slots() == 0 || !lifetime.alive()) {
                     throw ErrorCode.UNAVAILABLE.error("No worker is left to read the index. Repeat the request.");
                 }
             }
-            return scheduler.await(result).get(survey.resultType());
+            return node.scheduler().await(result).get(survey.resultType());
         } finally {
             result.cancel(false);
         }

@@ -1,24 +1,35 @@
 package io.tidemark.engine.verify;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds and records the duplicates of a first import, once a record-key index is ready. */
+/**
+ * Counts and records the duplicates of a first import, once a record-key index is ready. Upserted files have none, so it
+ * leaves them out, and for the others their vectors and the log of deaths tell which rows are dead.
+ */
 public final class DuplicateReport {
     private static final Logger LOG = LoggerFactory.getLogger(DuplicateReport.class);
     private static final Duration PAUSE_AFTER_DAMAGE = Duration.ofSeconds(5);
 
     private final Term term;
     private final long indexId;
-    private @Nullable DuplicateSearch search;
 
     public DuplicateReport(Term term, long indexId) {
         this.term = term;
@@ -36,17 +47,24 @@ public final class DuplicateReport {
                 && !Committed.neverWritten(state);
     }
 
-    /** Does a little of the work. The pauses between calls keep its load low. */
-    public void step() {
+    /** Does nothing while the count has to wait for entries, for settling or for workers. */
+    public void attempt() {
         TableState state = term.state();
-
-        DuplicateSearch running = search == null ? new DuplicateSearch(term.node(), state.index(indexId)) : search;
-        search = running;
+        List<DataFile> files = searched(state);
         try (var _ = term.scheduler().bound(term.lifetime()::alive)) {
-            running.step(state, BoardSurveyors.ifWorthwhile(term.node(), term.board(), term.lifetime(), state))
-                    .ifPresent(this::record);
+            if (!countable(state, files)) {
+                return;
+            }
+            if (files.stream().mapToLong(DataFile::rows).sum()
+                    <= term.settings().taskRows()) {
+                countIn(state, null);
+            } else if (term.board().slots() > 0) {
+                try (Job job = Job.pinned(term, Pin.Kind.READ, Term.PATIENCE)) {
+                    countIn(job.snapshot(), BoardSurveyors.unasked(term, job.snapshot()));
+                }
+            }
         } catch (DamagedObjectException damage) {
-            // Cleanup may have overtaken the step. But lasting damage should not fill the log.
+            // Cleanup may have overtaken a count with no pin. But lasting damage should not fill the log.
             term.lifetime().pause(PAUSE_AFTER_DAMAGE);
             if (due()) {
                 throw damage;
@@ -54,14 +72,42 @@ public final class DuplicateReport {
         }
     }
 
-    private void record(long count) {
-        search = null;
+    private static List<DataFile> searched(TableState state) {
+        return state.filesAt(state.instant())
+                .filter(file -> !file.upserted() && state.tail().isPastOwnCommit(file))
+                .toList();
+    }
+
+    private boolean countable(TableState state, List<DataFile> files) {
+        Set<Long> debt = state.index(indexId).coverage().debt();
+        return files.stream().noneMatch(file -> debt.contains(file.id()) || lags(state.tail(), file));
+    }
+
+    /** Whether the log may lack rows of it that the settled commits have superseded. */
+    private static boolean lags(Tail tail, DataFile file) {
+        return !tail.between(tail.log().settledThrough(file), tail.log().through())
+                .isEmpty();
+    }
+
+    private void countIn(TableState state, @Nullable Surveyors workers) {
+        List<DataFile> files = searched(state);
+        if (!countable(state, files)) {
+            return;
+        }
+        Readers readers = Readers.of(term.node());
+        LoggedDeaths log =
+                new LoggedDeaths(List.copyOf(state.tail().log().runs().values()), state.instant());
+        long count = new DuplicateKeys(
+                        readers,
+                        new Surveys(term.scheduler(), workers),
+                        state,
+                        state.instant(),
+                        new Liveness(readers, state.schema().keyColumns(), log),
+                        state.index(indexId))
+                .countAmong(files);
         term.record(new DuplicatesCounted(indexId, count));
         if (count > 0) {
-            LOG.warn(
-                    "In table {}, {} imported rows repeat the record key of another",
-                    term.state().name(),
-                    count);
+            LOG.warn("In table {}, {} imported rows repeat the record key of another", state.name(), count);
         }
     }
 }

@@ -2,13 +2,18 @@ package io.tidemark.engine.verify;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.NodeContext;
 
-/** A self-contained part of a verification, which a server or any worker can take. */
+/** A self-contained part of a verification, which any worker can take. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-@JsonSubTypes({@JsonSubTypes.Type(FileSurvey.class), @JsonSubTypes.Type(EntrySurvey.class)})
+@JsonSubTypes({
+    @JsonSubTypes.Type(FileSurvey.class),
+    @JsonSubTypes.Type(EntrySurvey.class),
+    @JsonSubTypes.Type(SuspectSurvey.class),
+    @JsonSubTypes.Type(RowSurvey.class)
+})
 public interface Survey<R> {
-    R take(Readers readers);
+    R take(NodeContext node);
 
     Class<R> resultType();
 }

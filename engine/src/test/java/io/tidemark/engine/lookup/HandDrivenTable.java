@@ -22,6 +22,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.Run;
@@ -77,7 +78,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A keyed table whose every step a test takes itself, on the real state machine and formats, beside a plain model. */
 final class HandDrivenTable implements TableSource, AutoCloseable {
@@ -93,6 +97,8 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     final TableReader reader = new TableReader(context, this);
 
     boolean hasWorkers;
+    long taskRows = Settings.DEFAULT.taskRows();
+    final AtomicLong surveyBytes = new AtomicLong();
     final AtomicInteger looksBeforeWorkersCome = new AtomicInteger();
     final AtomicInteger surveysOnWorkers = new AtomicInteger();
 
@@ -141,10 +147,25 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                     }
 
                     @Override
+                    public long taskRows() {
+                        return taskRows;
+                    }
+
+                    @Override
+                    public Slice share(byte[] bytes) {
+                        String location = newLocation();
+                        store.put(location, bytes);
+                        return new Slice(location, 0, bytes.length);
+                    }
+
+                    @Override
                     public <R> R take(Survey<R> survey) {
                         surveysOnWorkers.incrementAndGet();
-                        Task<?> task = Smile.read(Smile.write(new TakeSurvey<>(survey)), Task.class);
-                        return Result.of(() -> task.run(context)).get(survey.resultType());
+                        byte[] task = Smile.write(new TakeSurvey<>(survey));
+                        Result result =
+                                Result.of(() -> Smile.read(task, Task.class).run(context));
+                        surveyBytes.addAndGet(task.length + result.value().length);
+                        return result.get(survey.resultType());
                     }
                 };
     }
@@ -178,6 +199,14 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     /** The model knows nothing of these rows. */
     void firstImport(List<Object[]> rows, List<Object[]> rowsToIndex) {
         apply(new Committed(claim(), List.of(new Part(writeFile(rows), null, entries(writeFile(rowsToIndex)))), true));
+    }
+
+    /** The same in many files, whose entries are those of the rows that {@code rowsToIndex} gives for each number. */
+    void firstImport(List<List<Object[]>> files, IntFunction<List<Object[]>> rowsToIndex) {
+        List<Part> parts = IntStream.range(0, files.size())
+                .mapToObj(i -> new Part(writeFile(files.get(i)), null, entries(writeFile(rowsToIndex.apply(i)))))
+                .toList();
+        apply(new Committed(claim(), parts, true));
     }
 
     /** Stands in for a hash collision. The model knows nothing of it. */
@@ -266,16 +295,21 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     }
 
     void mergeRuns() {
+        mergeRuns(1);
+    }
+
+    /** Into one run of about this many shards. */
+    void mergeRuns(int ranges) {
         long pin = apply(new PinTaken(Pin.Kind.INDEX));
         for (Index index : state.indexes().values()) {
             List<Run> runs = index.coverage().runs().values().stream()
                     .map(stored -> stored.run().retaining(state::retains))
                     .toList();
-            List<Shard> shards = new RunMerger(store, Prefetch.NONE, scheduler, context.cache())
-                    .merge(
-                            index.spec().layout(),
-                            MergePlan.ranges(runs, List.of()).getFirst(),
-                            this::newLocation);
+            Layout layout = index.spec().layout();
+            List<Shard> shards = MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
+                    .flatMap(range -> new RunMerger(store, Prefetch.NONE, scheduler, context.cache())
+                            .merge(layout, range, this::newLocation).stream())
+                    .toList();
             apply(new RunsMerged(
                     pin, index.id(), List.copyOf(index.coverage().runs().keySet()), Run.merged(runs, shards)));
         }

@@ -301,12 +301,13 @@ class TableReaderTest {
         Verification byId = reader.verify("by_id", null);
         assertThat(byId.exact()).isTrue();
         assertThat(byId.rows()).isEqualTo(2);
-        assertThat(table.surveysOnWorkers).as("the entries, but not the file").hasValue(1);
+        assertThat(table.surveysOnWorkers)
+                .as("the entries twice, but not the file")
+                .hasValue(2);
     }
 
     @Test
-    void workersLeaveAKeyWithVeryManyDeadVersionsToTheServer() {
-        table.hasWorkers = true;
+    void aKeyWithVeryManyDeadVersionsIsNoDuplicate() {
         List<Object[]> imported = List.of(row("a", "A"), row("a", "A"));
         table.firstImport(imported, imported);
         table.upsert(Stream.generate(() -> row("hot", "B"))

@@ -27,7 +27,7 @@ class EntryRangeTest {
         List<Run> runs =
                 IntStream.range(0, 512).mapToObj(id -> part(id, layout, random)).toList();
 
-        assertThat(EntryRange.divide(runs, false)).hasSize(4);
+        assertThat(EntryRange.ALL.divide(runs, false, 1 << 20)).hasSize(4);
     }
 
     /** Its keys ascend, and those of all parts have the same median. */

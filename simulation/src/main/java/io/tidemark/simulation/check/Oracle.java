@@ -162,7 +162,9 @@ public final class Oracle implements StoreWatcher {
 
     public static void checkVerification(TableModel model, String index, Verification found) {
         Violation.unless(
-                found.exact() && found.rows() == model.rowsAt(found.instant()).size(),
+                found.exact()
+                        && found.rows() == model.rowsAt(found.instant()).size()
+                        && (found.duplicateKeys() == 0 || found.duplicateKeys() == model.duplicatesAt(found.instant())),
                 () -> "Verifying " + index + " gave " + found + " for "
                         + model.rowsAt(found.instant()).size() + " rows");
     }

@@ -232,7 +232,8 @@ final class Mutations {
                     CLEANUP,
                     NEIGHBOURS,
                     FollowMutations.ALL,
-                    EntryMutations.ALL)
+                    EntryMutations.ALL,
+                    GrowthMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -89,7 +89,8 @@ public record Committed(
                                 DataFile.NOT_REMOVED,
                                 settledThrough,
                                 vector == null ? null : vector.since(draft.timeMillis),
-                                registers && data.outsideStore()),
+                                registers && data.outsideStore(),
+                                carriesKeys),
                         parts.get(i).entries());
             }
         }

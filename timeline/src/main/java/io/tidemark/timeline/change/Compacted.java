@@ -49,7 +49,11 @@ public record Compacted(
                             0,
                             DataFile.NOT_REMOVED,
                             settledThrough,
-                            vector == null ? null : vector.sinceAtLatest(draft.timeMillis)),
+                            vector == null ? null : vector.sinceAtLatest(draft.timeMillis),
+                            false,
+                            inputs.stream()
+                                    .map(draft.before::file)
+                                    .allMatch(input -> input != null && input.upserted())),
                     entries);
         }
         draft.noteCompaction();

@@ -54,7 +54,8 @@ public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successo
                                 DataFile.NOT_REMOVED,
                                 file.foldedThrough(),
                                 null,
-                                file.registered()),
+                                file.registered(),
+                                false),
                         Map.of());
             }
         }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param part its place among the parts of the commit that added it
  * @param foldedThrough every commit up to this instant that supersedes one of its rows is in its vector
  * @param registered a writer added it from outside the store, which unlike an import leaves it to compaction
+ * @param upserted all its rows are known to come from commits that superseded their keys, so no live one is a duplicate
  */
 public record DataFile(
         long id,
@@ -21,7 +22,8 @@ public record DataFile(
         long removedAt,
         @JsonProperty("settledThrough") long foldedThrough,
         @Nullable VectorRef vector,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean registered) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean registered,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean upserted) {
     public static final long NOT_REMOVED = Long.MAX_VALUE;
 
     public DataFile(
@@ -32,7 +34,7 @@ public record DataFile(
             long removedAt,
             long foldedThrough,
             @Nullable VectorRef vector) {
-        this(id, source, addedAt, part, removedAt, foldedThrough, vector, false);
+        this(id, source, addedAt, part, removedAt, foldedThrough, vector, false, false);
     }
 
     /** Whether an import brought it, so that it stays in place until its owner asks otherwise. */
@@ -45,7 +47,7 @@ public record DataFile(
     }
 
     public DataFile withSource(ParquetSource same) {
-        return new DataFile(id, same, addedAt, part, removedAt, foldedThrough, vector, registered);
+        return new DataFile(id, same, addedAt, part, removedAt, foldedThrough, vector, registered, upserted);
     }
 
     public int rows() {
@@ -68,14 +70,14 @@ public record DataFile(
     }
 
     public DataFile withRemovedAt(long instant) {
-        return new DataFile(id, source, addedAt, part, instant, foldedThrough, vector, registered);
+        return new DataFile(id, source, addedAt, part, instant, foldedThrough, vector, registered, upserted);
     }
 
     public DataFile withVector(VectorRef grown) {
-        return new DataFile(id, source, addedAt, part, removedAt, foldedThrough, grown, registered);
+        return new DataFile(id, source, addedAt, part, removedAt, foldedThrough, grown, registered, upserted);
     }
 
     public DataFile withFoldedThrough(long instant) {
-        return new DataFile(id, source, addedAt, part, removedAt, instant, vector, registered);
+        return new DataFile(id, source, addedAt, part, removedAt, instant, vector, registered, upserted);
     }
 }

@@ -1,0 +1,123 @@
+package io.tidemark.engine.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.verify.Verification;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A low {@code task_rows} gives a few files the bundles, stripes, pages and batches of a huge table. */
+class LargeVerificationTest {
+    private final HandDrivenTable table = new HandDrivenTable();
+
+    @BeforeEach
+    void addWorkers() {
+        table.hasWorkers = true;
+        table.taskRows = 64;
+    }
+
+    @AfterEach
+    void close() {
+        table.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 64, 4096})
+    void duplicatesAreCountedExactlyAcrossPagesAndDeaths(int taskRows) {
+        table.taskRows = taskRows;
+        Random random = new Random(taskRows);
+        List<List<Object[]>> files = files(40, 10, _ -> "id" + (random.nextInt(4) == 0 ? 0 : random.nextInt(300)));
+        table.firstImport(files, files::get);
+        Set<Object> rewritten = Set.of("id1", "id2", "id3", "id4", "id5", "id6", "id7", "id8");
+        rewritten.forEach(id -> table.upsert(new Object[] {id, "new", 1L}));
+        List<Object> left = files.stream()
+                .flatMap(List::stream)
+                .map(row -> row[0])
+                .filter(id -> !rewritten.contains(id))
+                .toList();
+        long expected = left.size() - Set.copyOf(left).size();
+
+        for (Runnable step :
+                List.<Runnable>of(() -> {}, table::settle, table::mergeRuns, () -> table.compact(() -> {}))) {
+            step.run();
+            Verification found = table.reader.verify("by_id", null);
+            assertThat(found.exact()).isTrue();
+            assertThat(found.rows()).isEqualTo(left.size() + rewritten.size());
+            assertThat(found.duplicateKeys()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void equalHashesOfOtherKeysAreNoDuplicates() {
+        List<List<Object[]>> files = files(2, 1, List.of("a1071rl4qey", "aocumfvbiz")::get);
+        table.firstImport(files, files::get);
+
+        assertThat(table.reader.verify("by_id", null).duplicateKeys()).isZero();
+        assertThat(table.surveysOnWorkers)
+                .as("files, entries, suspects and their keys")
+                .hasValue(4);
+    }
+
+    @Test
+    void twoFilesOfOneBundleThatSwappedTheirEntriesAreNamed() {
+        List<List<Object[]>> files = files(70, 3, row -> "id" + row);
+        table.firstImport(files, file -> files.get(file == 40 ? 41 : file == 41 ? 40 : file));
+
+        Verification found = table.reader.verify("by_id", null);
+
+        assertThat(found.exact()).isFalse();
+        assertThat(found.missing()).isEqualTo(2);
+        assertThat(found.problems()).hasSize(2);
+        assertThat(found.problems().get(0))
+                .contains(table.fresh().file(40).source().location());
+        assertThat(found.problems().get(1))
+                .contains(table.fresh().file(41).source().location());
+    }
+
+    @Test
+    void keysThatWereWrittenAgainAreNoSuspects() {
+        List<List<Object[]>> files = files(1, 50, row -> "id" + row);
+        table.firstImport(files, files::get);
+        table.upsert(files.getFirst().toArray(Object[][]::new));
+        table.settle();
+
+        table.reader.verify("by_postcode", null);
+        int ofComparing = table.surveysOnWorkers.getAndSet(0);
+        assertThat(table.reader.verify("by_id", null).rows()).isEqualTo(50);
+        assertThat(table.surveysOnWorkers).hasValueLessThanOrEqualTo(ofComparing + 2);
+    }
+
+    @Test
+    void tasksAndResultsGrowWithTheFilesAndNotWithTheirSquare() {
+        assertThat(bytesFor(400)).isLessThan(5 * bytesFor(100));
+    }
+
+    private static long bytesFor(int fileCount) {
+        try (HandDrivenTable large = new HandDrivenTable()) {
+            large.hasWorkers = true;
+            large.taskRows = 64;
+            List<List<Object[]>> files = files(fileCount, 8, row -> "id" + row);
+            large.firstImport(files, files::get);
+            large.mergeRuns(fileCount / 4);
+            assertThat(large.reader.verify("by_id", null).exact()).isTrue();
+            assertThat(large.surveysOnWorkers).hasValueGreaterThan(fileCount / 4);
+            return large.surveyBytes.get();
+        }
+    }
+
+    private static List<List<Object[]>> files(int count, int rows, IntFunction<String> idOfRow) {
+        return IntStream.range(0, count)
+                .mapToObj(file -> IntStream.range(file * rows, (file + 1) * rows)
+                        .mapToObj(row -> new Object[] {idOfRow.apply(row), "P" + row % 7, 0L})
+                        .toList())
+                .toList();
+    }
+}
