@@ -88,7 +88,12 @@ public final class FollowedTable {
                 Following.refuseWrite(server.table(name));
             }
         } catch (TidemarkException e) {
-            throw e.code() == ErrorCode.REFUSED ? ErrorCode.INVALID.error(e.getMessage(), e) : e;
+            throw switch (e.code()) {
+case REFUSED -> ErrorCode.INVALID.error(e.getMessage(), e);
+// An earlier copy of the commit may have landed, and after a 503 older clients delete its files.
+case UNAVAILABLE -> ErrorCode.INTERNAL.error(e.getMessage(), e);
+default -> e;
+};
         }
     }
 
