@@ -19,12 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bloom filters of the smaller runs of one hash index, in the cache. A table gains such runs with age, and a key is in
- * few of them. A filter is made once lookups have read about as much of its run as making it will, so an index that is
+ * few of them. A filter is made once lookups have spent about as much on its run as making it will, so an index that is
  * seldom asked pays nothing.
  */
 record RunFilters(Readers readers, TablePaths table, long index) {
     private static final Logger LOG = LoggerFactory.getLogger(RunFilters.class);
-    private static final int ENTRIES_PER_PROBE = 2048;
+    /** A probe reads a block of 2,048 entries, but its request costs as much as reading this many in a row. */
+    private static final int ENTRIES_PER_PROBE = 32_768;
+
     private static final int LEAST_PROBES = 4;
 
     /** Tiers are of fourfold size, so all of an index's filters take little more than the largest. */

@@ -89,11 +89,11 @@ public final class FollowedTable {
             }
         } catch (TidemarkException e) {
             throw switch (e.code()) {
-case REFUSED -> ErrorCode.INVALID.error(e.getMessage(), e);
-// An earlier copy of the commit may have landed, and after a 503 older clients delete its files.
-case UNAVAILABLE -> ErrorCode.INTERNAL.error(e.getMessage(), e);
-default -> e;
-};
+                case REFUSED -> ErrorCode.INVALID.error(e.getMessage(), e);
+                // An earlier copy of the commit may have landed, and after a 503 older clients delete its files.
+                case UNAVAILABLE -> ErrorCode.INTERNAL.error(e.getMessage(), e);
+                default -> e;
+            };
         }
     }
 
