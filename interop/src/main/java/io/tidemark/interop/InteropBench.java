@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
-        subcommands = {AppendBench.class, FollowBench.class, SparkBench.class})
+        subcommands = {AppendBench.class, FollowBench.class, SparkBench.class, SqlBench.class})
 public final class InteropBench {
     private InteropBench() {}
 

@@ -6,6 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
@@ -22,6 +23,7 @@ import io.tidemark.format.schema.Types;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -106,6 +108,15 @@ public final class ParquetFiles {
         return reader(source, footer, end[0]).fetch(columns, ascendingPositions);
     }
 
+    /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
+    public Map<Integer, KeyRange> bounds(ParquetSource source, List<Column> columns) {
+        Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
+        FileMetaData metadata = trailer.decode();
+        Projection projection =
+                new Projection(source.location(), Footer.of(trailer, metadata).schema(), source.binding(), columns);
+        return FileBounds.of(metadata, projection, columns);
+    }
+
     public List<FileField> fieldsOf(String location) {
         return asInput(
                 location,
@@ -129,12 +140,17 @@ public final class ParquetFiles {
     }
 
     private static Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
+        Trailer trailer = committedTrailer(source, bytesFrom);
+        return Footer.of(trailer, trailer.decode());
+    }
+
+    private static Trailer committedTrailer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
         long start = source.size() - source.footerLength();
         Trailer trailer = new Trailer(source.location(), start, bytesFrom.apply(start));
         if (trailer.checksum() != source.footerChecksum()) {
             throw new DamagedObjectException(source.location(), "its footer is not the one that was committed");
         }
-        return Footer.of(trailer, trailer.decode());
+        return trailer;
     }
 
     private Inspected inspectForeign(String location, Binding binding) {

@@ -38,6 +38,11 @@ public record TablePaths(String tableId) implements Origin {
         return iceberg() + String.format(Locale.ROOT, "%08d/", TimeUnit.MILLISECONDS.toHours(snapshotMillis));
     }
 
+    /** Copies of rows and statistics of files, for query plans. */
+    public String plans() {
+        return root() + "plans/";
+    }
+
     /** Where Iceberg clients write. It is outside {@link #root} because they need one folder in one bucket. */
     public String incoming() {
         return "incoming/" + tableId + "/";

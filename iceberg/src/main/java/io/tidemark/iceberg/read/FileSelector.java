@@ -1,9 +1,12 @@
 package io.tidemark.iceberg.read;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.Condition;
-import io.tidemark.format.schema.Column;
+import io.tidemark.engine.lookup.MatchFinder;
+import io.tidemark.engine.lookup.Probe;
+import io.tidemark.engine.plan.FileStatistics;
+import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
 import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -12,41 +15,43 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the files that can hold a filter's rows, through the ready indexes and the values in paths. */
+/** Finds the files that can hold a filter's rows, by the values in paths, then by statistics, then through the ready indexes. */
 final class FileSelector {
+    
     private final CatalogTable table;
     private final long at;
     private final boolean caseSensitive;
 
     FileSelector(CatalogTable table, long at, boolean caseSensitive) {
+        
         this.table = table;
         this.at = at;
         this.caseSensitive = caseSensitive;
     }
 
-    /** File ids, or empty if no index narrows the filter down. Negations never do: engines differ on NaN and null. */
-    Optional<Set<Long>> select(Expression filter) {
+    /** Narrows a selection down, where null stands for all files. Negations never do: engines differ on NaN and null. */
+    @Nullable
+    Selection select(Expression filter, @Nullable Selection among) {
         if (filter.op() == Expression.Operation.FALSE) {
-            return Optional.of(new TreeSet<>());
+            return Selection.ofFiles(Set.of());
         }
         if (filter instanceof Or or) {
-            return select(or.left())
-                    .flatMap(left -> select(or.right()).map(right -> {
-                        left.addAll(right);
-                        return left;
-                    }));
+            Selection files = among == null ? null : Selection.ofFiles(among.files());
+            return select(or.left(), files) instanceof Selection left
+                            && select(or.right(), files) instanceof Selection right
+                    ? both(among, left.or(right))
+                    : among;
         }
         List<Expression> terms = conjuncts(filter).toList();
         List<ColumnFilter> conditions = terms.stream()
@@ -54,19 +59,30 @@ final class FileSelector {
                         ? ColumnFilter.of(predicate, table.iceberg(), caseSensitive).stream()
                         : Stream.empty())
                 .toList();
-        Stream<Supplier<Optional<Set<Long>>>> alternatives =
-                terms.stream().filter(Or.class::isInstance).map(term -> () -> select(term));
-        Stream<Supplier<Optional<Set<Long>>>> paths = Stream.of(() -> byPath(conditions));
-        return intersect(Stream.of(paths, lookups(conditions), alternatives)
-                .flatMap(Function.identity())
-                .toList());
+        List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
+        Selection selection = byStatistics(conditions, probes, byPath(conditions, among));
+        for (Map.Entry<Index, IndexProbe> probe : probes) {
+            if (!isNarrow(selection)) {
+                selection = byIndex(new Probe(probe.getKey(), probe.getValue().condition()), selection);
+            }
+        }
+        for (Expression term : terms) {
+            if (term instanceof Or && !isNarrow(selection)) {
+                selection = select(term, selection);
+            }
+        }
+        return selection;
+    }
+
+    /** A further lookup could cost more than it saves. */
+    private static boolean isNarrow(@Nullable Selection selection) {
+        return selection != null && selection.files().size() <= 1 && selection.rows() <= Selection.FEW_ROWS;
     }
 
     /** The most selective index first: equalities before ranges, and more columns before fewer. */
-    private Stream<Supplier<Optional<Set<Long>>>> lookups(List<ColumnFilter> conditions) {
+    private List<Map.Entry<Index, IndexProbe>> probes(List<ColumnFilter> conditions) {
         Set<ColumnFilter> answered = new HashSet<>();
-        Comparator<IndexProbe> selective = Comparator.comparing(
-                        (IndexProbe probe) -> probe.condition() instanceof Condition.In)
+        Comparator<IndexProbe> selective = Comparator.comparing(FileSelector::isEquality)
                 .thenComparing(probe -> probe.answered().size())
                 .reversed();
         return table.state().indexes().values().stream()
@@ -74,52 +90,62 @@ final class FileSelector {
                 .flatMap(
                         index -> IndexProbe.of(index.spec(), conditions).map(probe -> Map.entry(index, probe)).stream())
                 .sorted(Map.Entry.comparingByValue(selective))
-                .map(probe -> () -> answered.addAll(probe.getValue().answered())
-                        ? lookUp(probe.getKey(), probe.getValue())
-                        : Optional.empty());
+                .filter(probe -> answered.addAll(probe.getValue().answered()))
+                .toList();
     }
 
-    private Optional<Set<Long>> lookUp(Index index, IndexProbe probe) {
-        try {
-            return Optional.of(
-                    table
-                            .reader()
-                            .filesWithMatches(index.name(), columns -> conditionFor(index, columns, probe), at)
-                            .stream()
-                            .map(DataFile::id)
-                            .collect(Collectors.toCollection(TreeSet::new)));
-        } catch (TidemarkException e) {
-            // The index was dropped meanwhile. The plan is right without it.
-            if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY) {
-                return Optional.empty();
+    private static boolean isEquality(IndexProbe probe) {
+        return probe.condition() instanceof Condition.In;
+    }
+
+    private Selection byIndex(Probe probe, @Nullable Selection among) {
+        return both(
+                among,
+                Selection.of(new MatchFinder(table.reader())
+                        .find(
+                                table.state(),
+                                at,
+                                probe,
+                                id -> among == null || among.files().contains(id),
+                                RowFiles.limitsFor(table.reader().context(), table.state(), among))));
+    }
+
+    /** A followed table's manifests have statistics already, and an equality on an index needs none. */
+    private @Nullable Selection byStatistics(
+            List<ColumnFilter> conditions, List<Map.Entry<Index, IndexProbe>> probes, @Nullable Selection among) {
+        Selection selection = among;
+        for (ColumnFilter condition : conditions) {
+            boolean indexed = probes.stream()
+                    .map(Map.Entry::getValue)
+                    .anyMatch(probe -> isEquality(probe) && probe.answered().contains(condition));
+            if (!indexed && table.state().following() == null && !(condition instanceof ColumnFilter.IsNull)) {
+                Set<Long> admitted = new FileStatistics(table.reader(), table.state())
+                        .admitting(
+                                filesOf(selection).map(DataFile::id).toList(),
+                                condition.column(),
+                                IndexProbe.rangesOf(condition));
+                selection = both(selection, Selection.ofFiles(admitted));
             }
-            throw e;
         }
-    }
-
-    private static Condition conditionFor(Index index, List<Column> columns, IndexProbe probe) {
-        if (!columns.equals(index.spec().columns())) {
-            throw ErrorCode.NOT_FOUND.error("Index '" + index.name() + "' has been replaced");
-        }
-        return probe.condition();
+        return selection;
     }
 
     /** Leaves out the files whose path holds a value that the filter rules out. */
-    private Optional<Set<Long>> byPath(List<ColumnFilter> conditions) {
+    private @Nullable Selection byPath(List<ColumnFilter> conditions, @Nullable Selection among) {
         List<ColumnFilter> onPaths = conditions.stream()
                 .filter(condition -> table.iceberg().inPaths(condition.column()))
                 .toList();
         if (onPaths.isEmpty()) {
-            return Optional.empty();
+            return among;
         }
         Map<Map<Integer, String>, Boolean> verdicts = new HashMap<>();
-        return Optional.of(table.state()
-                .filesAt(at)
+        Set<Long> admitted = filesOf(among)
                 .filter(file -> verdicts.computeIfAbsent(
                         file.source().binding().constants(),
                         constants -> onPaths.stream().allMatch(condition -> admits(condition, constants))))
                 .map(DataFile::id)
-                .collect(Collectors.toCollection(TreeSet::new)));
+                .collect(Collectors.toCollection(TreeSet::new));
+        return both(among, Selection.ofFiles(admitted));
     }
 
     private static boolean admits(ColumnFilter condition, Map<Integer, String> constants) {
@@ -128,21 +154,14 @@ final class FileSelector {
                 || IndexProbe.matches(condition, Values.parse(condition.column().type(), text));
     }
 
-    private static Optional<Set<Long>> intersect(List<Supplier<Optional<Set<Long>>>> selections) {
-        Set<Long> common = null;
-        for (Supplier<Optional<Set<Long>>> selection : selections) {
-            Optional<Set<Long>> files = selection.get();
-            if (common == null) {
-                common = files.orElse(null);
-            } else {
-                files.ifPresent(common::retainAll);
-            }
-            // A further lookup could cost more than the client's reading of one file.
-            if (common != null && common.size() <= 1) {
-                break;
-            }
-        }
-        return Optional.ofNullable(common);
+    private Stream<DataFile> filesOf(@Nullable Selection selection) {
+        return selection == null
+                ? table.state().filesAt(at)
+                : selection.files().stream().map(id -> Objects.requireNonNull(table.state().file(id)));
+    }
+
+    private static Selection both(@Nullable Selection first, Selection second) {
+        return first == null ? second : second.and(first);
     }
 
     private static Stream<Expression> conjuncts(Expression filter) {

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import org.apache.iceberg.DataFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -50,13 +51,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A followed table for Iceberg clients. They get the source's own metadata, and a plan is Iceberg's own, less the files in
- * which an index finds no match.
+ * which an index finds no match, or else copies of the matching rows.
  */
 public final class FollowedTable {
     /** Each page plans again, so they are large. */
     private static final int FILES_PER_PAGE = 20_000;
 
     private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
+
+    /** @param copied it is one of the files of matching rows, which another request would not find again */
+    private record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
 
     private final Server server;
     private final IcebergSources sources;
@@ -105,11 +109,11 @@ public final class FollowedTable {
         return metadata.metadataFileLocation();
     }
 
-    public ObjectNode plan(JsonNode request, Dialect dialect, String planId) {
+    public ObjectNode plan(JsonNode request, Planning planning) {
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
-        ObjectNode reply = Json.object().put("status", "completed").put("plan-id", planId);
+        ObjectNode reply = Json.object().put("status", "completed").put("plan-id", planning.context().scheduler().uniqueName());
         reply.putArray("file-scan-tasks");
         ObjectNode pinned = request.isObject() ? request.deepCopy() : Json.object();
         if (!request.hasNonNull("snapshot-id")) {
@@ -119,30 +123,31 @@ public final class FollowedTable {
             pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId());
         }
         return reply.setAll(
-                share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), dialect));
+                share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), planning));
     }
 
-    public ObjectNode fetch(JsonNode request, Dialect dialect) {
+    public ObjectNode fetch(JsonNode request, Planning planning) {
         JsonNode token = Json.parse(request.path("plan-task").asText());
         if (!(token instanceof ObjectNode known)
                 || !token.path("table").asText().equals(state.id())
                 || token.path("shares").asLong() < 1) {
             throw ErrorCode.EXPIRED.error("Cannot finish the plan: it is of another table. Scan again.");
         }
-        return share(known, dialect);
+        return share(known, planning);
     }
 
     /**
      * A share of the plan, or tokens for the parts of one that is too large. A file's share depends on its path alone,
      * since an index may become ready between two requests.
      */
-    private ObjectNode share(ObjectNode token, Dialect dialect) {
+    private ObjectNode share(ObjectNode token, Planning planning) {
+        Dialect dialect = planning.dialect();
         long share = token.path("share").asLong();
         long shares = token.path("shares").asLong();
-        List<FileScanTask> tasks = tasks(token, path -> Math.floorMod(path.hashCode(), shares) == share);
+        List<Planned> tasks = tasks(token, planning, path -> Math.floorMod(path.hashCode(), shares) == share);
         // Each task and each token repeats the filter.
         int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
-        if (tasks.size() <= most || shares > Integer.MAX_VALUE) {
+        if (tasks.size() <= most || shares > Integer.MAX_VALUE || tasks.getFirst().copied()) {
             return page(tasks, token, dialect);
         }
         int parts = Math.min(most, tasks.size() / most + 2);
@@ -156,12 +161,12 @@ public final class FollowedTable {
         return reply;
     }
 
-    private ObjectNode page(List<FileScanTask> tasks, JsonNode request, Dialect dialect) {
+    private ObjectNode page(List<Planned> tasks, JsonNode request, Dialect dialect) {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
         JsonNode residual = dialect.residual(metadata.schema(), request);
         Map<String, Integer> deleteNumbers = new HashMap<>();
-        for (FileScanTask task : tasks) {
+        for (Planned task : tasks) {
             ObjectNode one = described.addObject();
             one.set(
                     "data-file",
@@ -181,7 +186,7 @@ public final class FollowedTable {
         return page;
     }
 
-    private List<FileScanTask> tasks(JsonNode request, Predicate<String> inShare) {
+    private List<Planned> tasks(JsonNode request, Planning planning, Predicate<String> inShare) {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
         if (metadata.snapshot(snapshotId) == null) {
             throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
@@ -192,16 +197,34 @@ public final class FollowedTable {
                 Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
-        Predicate<String> mayMatch = inShare.and(matchingFiles(snapshotId, scan.schema(), filter, caseSensitive));
+        IndexedSnapshot indexed = IndexedSnapshot.of(
+                        planning, sources, server, state, new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter))
+                .orElse(null);
+        Predicate<FileScanTask> mayMatch =
+                task -> inShare.test(task.file().location()) && (indexed == null || indexed.mayMatch(task));
+        List<FileScanTask> tasks = ofSource(request, scan, filter, mayMatch);
+        if (indexed != null) {
+            indexed.keepOnly(tasks);
+            if (request.path("shares").asLong() == 1
+                    && indexed.copyRows(metadata, tasks).orElse(null) instanceof List<DataFile> copies) {
+                return copies.stream().map(copy -> new Planned(copy, List.of(), true)).toList();
+            }
+            indexed.dropDeadMatches();
+        }
+        return tasks.stream().filter(mayMatch).map(task -> new Planned(task.file(), task.deletes(), false)).toList();
+    }
+
+    private static List<FileScanTask> ofSource(
+            JsonNode request, TableScan scan, Expression filter, Predicate<FileScanTask> mayMatch) {
         return Json.read("plan request", () -> {
-            TableScan filtered = scan.filter(forPruning(filter, scan.schema(), caseSensitive));
+            TableScan filtered = scan.filter(forPruning(filter, scan.schema(), scan.isCaseSensitive()));
             if (request.hasNonNull("stats-fields")) {
                 filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
             }
             List<FileScanTask> tasks = new ArrayList<>();
             try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
                 CloseableIterable.filter(
-                                planned, task -> mayMatch.test(task.file().location()))
+                                planned, mayMatch)
                         .forEach(tasks::add);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -221,48 +244,6 @@ public final class FollowedTable {
         TableScan scan =
                 new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
         return itsOwnSchema ? scan.useSnapshot(snapshotId) : scan;
-    }
-
-    /** With no index, or no instant for the snapshot, the plan is still the source's own. */
-    private Predicate<String> matchingFiles(
-            long snapshotId, org.apache.iceberg.Schema names, Expression filter, boolean caseSensitive) {
-        if (filter.op() == Expression.Operation.TRUE
-                || state.indexes().values().stream().noneMatch(Index::ready)) {
-            return _ -> true;
-        }
-        try {
-            long at = server.source(state).instantOf(snapshotId);
-            TableState now = server.table(state.name());
-            CatalogTable table = new CatalogTable(
-                    now, server.reader(state), new IcebergView(indexedAs(names, now), Map.of()), now.snapshots());
-            Optional<Set<String>> locations = new FileSelector(table, at, caseSensitive)
-                    .select(filter)
-                    .filter(_ -> now.id().equals(state.id()))
-                    .map(ids -> ids.stream()
-                            .map(id -> Objects.requireNonNull(now.file(id))
-                                    .source()
-                                    .location())
-                            .collect(Collectors.toSet()));
-            return path ->
-                    locations.isEmpty() || locations.get().contains(sources.io().locate(path));
-        } catch (TidemarkException unusable) {
-            return _ -> true;
-        }
-    }
-
-    /** The indexed columns, under the names that a filter has for them, unless their values were of another kind then. */
-    private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
-        List<Column> columns = state.indexes().values().stream()
-                .filter(Index::ready)
-                .flatMap(index -> index.spec().columns().stream())
-                .distinct()
-                .flatMap(indexed -> Stream.ofNullable(names.asStruct().field(indexed.id()))
-                        .map(field -> NestedField.optional(field.fieldId(), field.name(), field.type()))
-                        .map(field -> Following.indexed(IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
-                                .getFirst()))
-                        .filter(column -> column.type().equals(indexed.type())))
-                .toList();
-        return new Schema(columns, List.of());
     }
 
     private static Expression forPruning(Expression filter, org.apache.iceberg.Schema schema, boolean caseSensitive) {

@@ -57,12 +57,17 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
 
     /** Whether an index on the condition's column would find the value. */
     static boolean matches(ColumnFilter condition, Object value) {
+        byte[] key = new KeyEncoder(List.of(condition.column())).encode(new Object[] {value});
+        return rangesOf(condition).stream().anyMatch(range -> range.contains(key, 0, key.length));
+    }
+
+    /** The condition as keys of its column alone. */
+    static List<KeyRange> rangesOf(ColumnFilter condition) {
         IndexSpec index = new IndexSpec(0, Layout.SORTED, List.of(condition.column()));
         KeyEncoder encoder = new KeyEncoder(index.columns());
-        byte[] key = encoder.encode(new Object[] {value});
         return condition instanceof ColumnFilter.OneOf oneOf
-                ? oneOf.values().stream().anyMatch(one -> Arrays.equals(key, encoder.encode(new Object[] {one})))
-                : rangeOf(encoder, index, new Object[0], condition).contains(key, 0, key.length);
+                ? oneOf.values().stream().map(one -> KeyRange.exactly(encoder.encode(new Object[] {one}))).toList()
+                : List.of(rangeOf(encoder, index, new Object[0], condition));
     }
 
     private static List<KeyRange> within(

@@ -1,5 +1,12 @@
 package io.tidemark.iceberg.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Map;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.engine.plan.Selection;
+import io.tidemark.engine.plan.RowFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -24,10 +31,12 @@ public final class ScanPlanner {
 
     private final NodeContext context;
     private final Dialect dialect;
+    private final @Nullable RowFiles rowFiles;
 
-    public ScanPlanner(NodeContext context, Dialect dialect) {
-        this.dialect = dialect;
-        this.context = context;
+    public ScanPlanner(Planning planning) {
+        this.dialect = planning.dialect();
+        this.context = planning.context();
+        this.rowFiles = planning.rowFiles();
     }
 
     public ObjectNode plan(CatalogTable table, JsonNode request) {
@@ -41,23 +50,42 @@ public final class ScanPlanner {
                 .put("status", "completed")
                 .put("plan-id", context.scheduler().uniqueName());
         reply.putArray("file-scan-tasks");
-        (snapshotId == null ? table.current() : table.find(snapshotId)).ifPresent(snapshot -> {
-            List<Long> files = new FileSelector(
-                            table,
-                            table.lastInstantOf(snapshot),
-                            request.path("case-sensitive").asBoolean(true))
-                    .select(expression)
-                    .map(List::copyOf)
-                    .orElseGet(() -> table.state()
-                            .filesAt(snapshot.instant())
-                            .map(DataFile::id)
-                            .toList());
-            dialect.checkReadable(
-                    table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
-            reply.setAll(pageAndRest(
-                    table, snapshot, files, dialect.residual(table.iceberg().icebergSchema(), request)));
-        });
+        (snapshotId == null ? table.current() : table.find(snapshotId))
+                .ifPresent(snapshot -> reply.setAll(plan(table, snapshot, request, expression)));
         return reply;
+    }
+
+    private ObjectNode plan(CatalogTable table, Snapshot snapshot, JsonNode request, Expression filter) {
+        long at = table.lastInstantOf(snapshot);
+        JsonNode residual = dialect.residual(table.iceberg().icebergSchema(), request);
+        Selection selection =
+                new FileSelector( table, at, new PlanRequest(request).caseSensitive()).select(filter, null);
+        if (selection != null && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
+            ObjectNode page = Json.object();
+            ArrayNode tasks = page.putArray("file-scan-tasks");
+            for (ParquetSource copy : copies) {
+                String path = IcebergPaths.of(context.store(), copy.location());
+                addTask(tasks, table, table.iceberg().dataFile(path, copy.size(), copy.rows(), Map.of()), residual);
+            }
+            return page;
+        }
+        List<Long> files = selection == null
+                ? table.state().filesAt(at).map(DataFile::id).toList()
+                : List.copyOf(selection.filesWithLiveMatches(table.reader(), at));
+        dialect.checkReadable(table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
+        return pageAndRest(table, snapshot, files, residual);
+    }
+
+    /** A file of the matching rows, or none if there are no such rows. Null if whole files are better. */
+    private @Nullable List<ParquetSource> copyRows(
+            CatalogTable table, long at, Selection selection, JsonNode request, Expression filter) {
+        return Optional.ofNullable(rowFiles)
+                .flatMap(copier -> NeededColumns.of(
+                                request, filter, List.of(table.iceberg().icebergSchema()), table.state().schema())
+                        .map(columns -> new RowFiles.Request(table.reader(), table.state(), at, selection, columns))
+                        .flatMap(wanted -> copier.write(wanted, _ -> true)))
+                .map(written -> List.copyOf(written.values()))
+                .orElse(null);
     }
 
     public ObjectNode fetch(CatalogTable table, JsonNode request) {
@@ -98,11 +126,7 @@ public final class ScanPlanner {
         ArrayNode tasks = page.putArray("file-scan-tasks");
         for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
-            ObjectNode task = tasks.addObject();
-            task.set("data-file", dialect.toJson(file.data(), spec));
-            // Java applies only what it is sent back. Its values go as they came, since clients spell values
-            // differently.
-            task.set("residual-filter", filter);
+            ObjectNode task = addTask(tasks, table, file.data(), filter);
             if (file.deletes() != null) {
                 ArrayNode deletes = page.withArray("delete-files");
                 task.putArray("delete-file-references").add(deletes.size());
@@ -110,6 +134,13 @@ public final class ScanPlanner {
             }
         }
         return page;
+    }
+
+    private ObjectNode addTask(ArrayNode tasks, CatalogTable table, org.apache.iceberg.DataFile file, JsonNode filter) {
+        ObjectNode task = tasks.addObject();
+        task.set("data-file", dialect.toJson(file, table.iceberg().spec(file.specId())));
+        // Java applies only what it is sent back. Its values go as they came, since clients spell values differently.
+        return task.set("residual-filter", filter);
     }
 
     private static DataFile fileOf(CatalogTable table, Snapshot snapshot, long id) {

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 enum ClientKind {
     /** A release that is known to let the server plan, though an engine around it may still read manifests. */
     PLANNING,
+    /** As {@link #PLANNING}, but it asked for the table's own files, and never for copies of rows. */
+    FILES,
     /** It may or may not be able to let the server plan. */
     UNKNOWN,
     /** It said that it only writes. */
@@ -41,7 +43,7 @@ enum ClientKind {
 
     /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
     static final Map<String, ClientKind> WAREHOUSES =
-            Map.of("manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER);
+            Map.of("files", FILES, "manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER);
 
     private static final String VERSION_HEADER = "x-client-version";
     private static final String JAVA = "Apache Iceberg";
@@ -50,20 +52,20 @@ enum ClientKind {
 
     /** Empty leaves the choice to the client. */
     Optional<Boolean> plansOnServer() {
-        return this == UNKNOWN ? Optional.empty() : Optional.of(this == PLANNING || this == WRITER);
+        return this == UNKNOWN ? Optional.empty() : Optional.of(this == PLANNING || this == FILES || this == WRITER);
     }
 
     Audience audience(Dialect dialect, Occasion occasion) {
         Manifests manifests = switch (this) {
             // Trino sends its library's version, and then plans from the manifests of the table that it has opened.
-            case PLANNING -> occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
+            case PLANNING, FILES -> occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
             case WRITER -> Manifests.OF_SMALL_TABLES;
             case UNKNOWN, MANIFESTS, STREAMS -> Manifests.ALWAYS;
         };
         History history = switch (this) {
             case WRITER -> History.REFUSED;
             case STREAMS -> History.LONG;
-            case PLANNING, UNKNOWN, MANIFESTS -> occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
+            case PLANNING, FILES, UNKNOWN, MANIFESTS -> occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
         };
         return new Audience(manifests, dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.rest;
 
+import io.tidemark.iceberg.read.Planning;
+import io.tidemark.engine.plan.RowFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -64,6 +66,7 @@ public final class IcebergCatalog {
     private final NodeContext context;
     private final TableCommitter committer;
     private final Importer importer;
+    private final RowFiles rowFiles;
     private final NamespaceRoutes namespaces;
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
 
@@ -71,6 +74,7 @@ public final class IcebergCatalog {
         this.server = server;
         loader = new TableLoader(context);
         this.context = context;
+        rowFiles = new RowFiles(context);
         committer = new TableCommitter(context, server, policy);
         importer = new Importer(context, server, policy);
         namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
@@ -91,15 +95,14 @@ public final class IcebergCatalog {
         routes.put(
                 Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
                 call -> Reply.of(followed(call.table())
-                        .map(table -> table.plan(
-                                call.json(), call.dialect, context.scheduler().uniqueName()))
-                        .orElseGet(() -> new ScanPlanner(context, call.dialect)
+                        .map(table -> table.plan(call.json(), planning(call)))
+                        .orElseGet(() -> new ScanPlanner(planning(call))
                                 .plan(CatalogTable.open(server, call.table()), call.json()))));
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(followed(call.table())
-                        .map(table -> table.fetch(call.json(), call.dialect))
-                        .orElseGet(() -> new ScanPlanner(context, call.dialect)
+                        .map(table -> table.fetch(call.json(), planning(call)))
+                        .orElseGet(() -> new ScanPlanner(planning(call))
                                 .fetch(CatalogTable.open(server, call.table()), call.json()))));
     }
 
@@ -231,6 +234,10 @@ public final class IcebergCatalog {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
         return loader.forExport(server, table);
+    }
+
+    private Planning planning(Call call) {
+        return new Planning(context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles);
     }
 
     private Optional<FollowedTable> followed(String table) {

@@ -1,0 +1,81 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.lookup.ReadWorkers;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Gives a table's reads to the workers that poll this server. Each worker has one of their tasks at a time, on all its cores,
+ * so its other quick tasks never wait behind a large read.
+ */
+final class BoardReadWorkers implements ReadWorkers {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final Scheduler scheduler;
+    private final TaskBoard board;
+    private final String tableId;
+    private final Map<String, CompletableFuture<?>> lastInLine = new ConcurrentHashMap<>();
+
+    BoardReadWorkers(Scheduler scheduler, TaskBoard board, String tableId) {
+        this.scheduler = scheduler;
+        this.board = board;
+        this.tableId = tableId;
+    }
+
+    @Override
+    public int count() {
+        return board.workers().size();
+    }
+
+    @Override
+    public <R> Optional<R> tryRun(Task<R> task, int number) {
+        List<String> workers = board.workers();
+        if (workers.isEmpty()) {
+            return Optional.empty();
+        }
+        String worker = workers.get(Math.floorMod(number, workers.size()));
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<Boolean> mine = new CompletableFuture<>();
+        try {
+            CompletableFuture<?> before = lastInLine.put(worker, mine);
+            return before == null || endsInTime(before, startNanos) ? run(task, worker) : Optional.empty();
+        } finally {
+            lastInLine.remove(worker, mine);
+            mine.complete(true);
+        }
+    }
+
+    private <R> Optional<R> run(Task<R> task, String worker) {
+        CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.QUICK), worker);
+        try {
+            return endsInTime(running, scheduler.nanoTime())
+                    ? Optional.of(scheduler.await(running))
+                            .filter(result -> result.failure() == null)
+                            .map(result -> result.get(task.resultType()))
+                    : Optional.empty();
+        } finally {
+            running.cancel(false);
+        }
+    }
+
+    private boolean endsInTime(CompletableFuture<?> future, long startNanos) {
+        while (!scheduler.awaitDone(future, CHECK_INTERVAL)) {
+            scheduler.betweenSteps();
+            if (scheduler.since(startNanos).compareTo(PATIENCE) > 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

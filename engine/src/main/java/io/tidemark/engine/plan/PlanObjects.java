@@ -1,0 +1,84 @@
+package io.tidemark.engine.plan;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The objects that plans leave on the store. They hold users' values and no record names them, so each one's own name says
+ * when it must go.
+ */
+public final class PlanObjects {
+    /** A table that is never written would otherwise keep a copy of every answer. */
+    private static final Duration LIFE_OF_ROWS = Duration.ofHours(6);
+
+    private static final Pattern ROWS = Pattern.compile("rows-([0-9]{1,18})-([0-9]{1,18})-.*");
+    private static final Pattern BOUNDS = Pattern.compile("bounds-([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,9})-.*");
+
+    private PlanObjects() {}
+
+    static String rows(TableState state, long instant, long nowMillis, String unique) {
+        return state.paths().plans() + "rows-" + instant + "-" + nowMillis + "-" + unique + ".parquet";
+    }
+
+    /** For all the files in a range of ids. Their locations tell them from those of a table that was restored from a backup. */
+    static String bounds(TableState state, List<DataFile> files) {
+        int identity = files.stream().map(file -> file.source().location()).toList().hashCode();
+        return state.paths().plans() + "bounds-" + files.getFirst().id() + "-" + files.getLast().id() + "-"
+                + files.size() + "-" + Integer.toHexString(identity);
+    }
+
+    /** Whether it has values from an instant or a file that has expired. That never ceases to be so. */
+    public static boolean outdated(TableState state, String location) {
+        Matcher rows = named(ROWS, state, location);
+        if (rows.matches()) {
+            return Long.parseLong(rows.group(1)) < state.horizon();
+        }
+        Matcher bounds = named(BOUNDS, state, location);
+        if (!bounds.matches()) {
+            return false;
+        }
+        long last = Long.parseLong(bounds.group(2));
+        return last < state.files().nextId()
+                && state.files().byId().subMap(Long.parseLong(bounds.group(1)), last + 1).size()
+                        < Integer.parseInt(bounds.group(3));
+    }
+
+    /** Whether it has rows that a later commit may have deleted. */
+    public static boolean predatesACommit(TableState state, String location) {
+        Matcher rows = named(ROWS, state, location);
+        return rows.matches() && state.snapshots().higherKey(Long.parseLong(rows.group(1))) != null;
+    }
+
+    public static boolean tooOld(TableState state, String location, long nowMillis) {
+        Matcher rows = named(ROWS, state, location);
+        return rows.matches() && nowMillis - Long.parseLong(rows.group(2)) > LIFE_OF_ROWS.toMillis();
+    }
+
+    /**
+     * Call it after writing. An erasure may have come and gone meanwhile, and would have missed these objects.
+     * Returns false if it has deleted them.
+     */
+    static boolean keepIfCurrent(NodeContext context, TableSource source, List<String> written) {
+        boolean current = false;
+        try {
+            TableState fresh = source.fresh();
+            current = written.stream().noneMatch(location -> outdated(fresh, location));
+            return current;
+        } finally {
+            if (!current) {
+                context.store().delete(written);
+            }
+        }
+    }
+
+    private static Matcher named(Pattern pattern, TableState state, String location) {
+        String folder = state.paths().plans();
+        return pattern.matcher(location.startsWith(folder) ? location.substring(folder.length()) : "");
+    }
+}

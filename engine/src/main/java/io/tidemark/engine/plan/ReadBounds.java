@@ -1,0 +1,40 @@
+package io.tidemark.engine.plan;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Fanout;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reads the range of each column's values from the footers of files, which it is given by id. */
+public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) implements Task<ReadBounds.Bounds> {
+    /** By file id and column id. A file that could not be read is left out. */
+    public record Bounds(Map<Long, Map<Integer, KeyRange>> ofFiles) {}
+
+    @Override
+    public Bounds run(NodeContext node) {
+        Map<Long, Map<Integer, KeyRange>> bounds = new TreeMap<>();
+        new Fanout(node.scheduler(), node.store())
+                .map(List.copyOf(files.entrySet()), file -> read(node, file.getKey(), file.getValue()))
+                .forEach(bounds::putAll);
+        return new Bounds(bounds);
+    }
+
+    private Map<Long, Map<Integer, KeyRange>> read(NodeContext node, long id, ParquetSource file) {
+        try {
+            return Map.of(id, node.parquet().bounds(file, columns));
+        } catch (TidemarkException unreadable) {
+            return Map.of();
+        }
+    }
+
+    @Override
+    public Class<Bounds> resultType() {
+        return Bounds.class;
+    }
+}

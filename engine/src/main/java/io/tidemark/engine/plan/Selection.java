@@ -1,0 +1,88 @@
+package io.tidemark.engine.plan;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Matches;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Where a filter's rows can be.
+ *
+ * @param files no other file has one
+ * @param covers the lookups of each together find all of them, and perhaps others
+ */
+public record Selection(Set<Long> files, List<List<Matches>> covers) {
+    /** Up to here it pays to find out which matches are dead. */
+    public static final long FEW_ROWS = 1024;
+
+    public static Selection ofFiles(Set<Long> files) {
+        return new Selection(files, List.of());
+    }
+
+    public static Selection of(Matches matches) {
+        return new Selection(matches.entries().keySet(), List.of(List.of(matches)));
+    }
+
+    public Selection and(Selection other) {
+        Set<Long> common = new TreeSet<>(files);
+        common.retainAll(other.files);
+        return new Selection(common, joined(covers, other.covers));
+    }
+
+    public Selection or(Selection other) {
+        Set<Long> both = new TreeSet<>(files);
+        both.addAll(other.files);
+        return new Selection(
+                both,
+                cheapest().flatMap(left -> other.cheapest().map(right -> joined(left, right))).stream().toList());
+    }
+
+    /** About how many rows the cheapest lookups would fetch. */
+    public long rows() {
+        return cheapest().map(this::rowsOf).orElse(Matches.MANY);
+    }
+
+    /** In id order. If the matches are few, it leaves out the files in which all are dead. */
+    public Set<Long> filesWithLiveMatches(TableReader reader, long at) {
+        if (rows() > FEW_ROWS) {
+            return files;
+        }
+        Set<Long> live = new TreeSet<>();
+        for (Matches matches : cheapest().orElseThrow()) {
+            try (Answer answer = lookUp(reader, matches, ReadOptions.LATEST.withAt(at).withAddresses())) {
+                answer.forEachRemaining(_ -> live.add(answer.lastFileId()));
+            } catch (TidemarkException e) {
+                // The index was dropped meanwhile. The plan is right without it.
+                if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY) {
+                    return files;
+                }
+                throw e;
+            }
+        }
+        return live;
+    }
+
+    Optional<List<Matches>> cheapest() {
+        return files.isEmpty() ? Optional.of(List.of()) : covers.stream().min(Comparator.comparingLong(this::rowsOf));
+    }
+
+    Answer lookUp(TableReader reader, Matches matches, ReadOptions options) {
+        return reader.lookup(matches.probe(), id -> files.contains(id) && matches.entries().containsKey(id), options);
+    }
+
+    private long rowsOf(List<Matches> cover) {
+        return cover.stream().mapToLong(matches -> matches.rowsIn(files)).sum();
+    }
+
+    private static <T> List<T> joined(List<T> first, List<T> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.parquet.value.Conversion;
+import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.schema.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** From a footer's statistics, a range of encoded keys for each column that holds all its values but null. */
+final class FileBounds {
+    /** Floats hide NaN, and writers have disagreed on the order of the other kinds. */
+    private static final Set<Kind> TRUSTED =
+            Set.of(Kind.INT32, Kind.INT64, Kind.DATE, Kind.MILLIS, Kind.MICROS, Kind.TEXT);
+
+    private static final int MOST_BYTES = 24;
+    private static final KeyRange NOTHING = new KeyRange(new byte[0], new byte[0]);
+
+    private FileBounds() {}
+
+    /** By column id. A column is left out if its bounds are not known. */
+    static Map<Integer, KeyRange> of(FileMetaData metadata, Projection projection, List<Column> columns) {
+        Map<Integer, KeyRange> bounds = new TreeMap<>();
+        for (Projection.Source source : projection.sources()) {
+            Column column = source.column();
+            if (column != null && columns.contains(column) && trusted(metadata, source.leaf())) {
+                KeyRange range = rangeOf(metadata, source.leaf(), column);
+                if (range != null) {
+                    bounds.put(column.id(), range);
+                }
+            }
+        }
+        return bounds;
+    }
+
+    private static boolean trusted(FileMetaData metadata, Leaf leaf) {
+        return TRUSTED.contains(leaf.meaning().kind())
+                && metadata.getColumn_ordersSize() > leaf.index()
+                && metadata.getColumn_orders().get(leaf.index()).isSetTYPE_ORDER();
+    }
+
+    private static @Nullable KeyRange rangeOf(FileMetaData metadata, Leaf leaf, Column column) {
+        
+        byte[] least = null;
+        byte[] greatest = null;
+        for (RowGroup group : metadata.getRow_groups()) {
+            ColumnMetaData chunk =
+                    group.getNum_rows() == 0 ? null : group.getColumns().get(leaf.index()).getMeta_data();
+            Statistics statistics = chunk == null ? null : chunk.getStatistics();
+            if (chunk == null || (statistics != null && statistics.getNull_count() == chunk.getNum_values())) {
+                continue;
+            }
+            byte[] min = statistics == null ? null : keyOf(leaf, column, statistics.getMin_value());
+            byte[] max = statistics == null ? null : keyOf(leaf, column, statistics.getMax_value());
+            if (min == null || max == null || Arrays.compareUnsigned(min, max) > 0) {
+                return null;
+            }
+            least = least == null || Arrays.compareUnsigned(min, least) < 0 ? min : least;
+            greatest = greatest == null || Arrays.compareUnsigned(max, greatest) > 0 ? max : greatest;
+        }
+        return least == null || greatest == null
+                ? NOTHING
+                : new KeyRange(Arrays.copyOf(least, Math.min(least.length, MOST_BYTES)), above(greatest));
+    }
+
+    private static byte @Nullable [] keyOf(Leaf leaf, Column column, byte @Nullable [] bound) {
+        if (bound == null || (leaf.width() > 0 && bound.length != leaf.width())) {
+            return null;
+        }
+        Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, column.type()));
+try {
+return new KeyEncoder(List.of(column)).encode(new Object[] {conversion.value(bound, 0, bound.length)});
+        } catch (RuntimeException outsideTheType) {
+            return null;
+        }
+    }
+
+    /** A short key that is greater, or null if there is none. */
+    private static byte @Nullable [] above(byte[] key) {
+        if (key.length <= MOST_BYTES) {
+            return KeyRange.exactly(key).to();
+        }
+        for (int last = MOST_BYTES - 1; last >= 0; last--) {
+            if (key[last] != (byte) 0xFF) {
+                byte[] next = Arrays.copyOf(key, last + 1);
+                next[last]++;
+                return next;
+            }
+        }
+        return null;
+    }
+}

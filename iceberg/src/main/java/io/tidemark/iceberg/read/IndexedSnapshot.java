@@ -1,0 +1,200 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.StructLikeWrapper;
+
+/** What the indexes of a followed table say of one filter at one of the source's snapshots. */
+final class IndexedSnapshot {
+    /** @param names the schema in which the filter is meant */
+    record Query(JsonNode request, long snapshotId, org.apache.iceberg.Schema names, Expression filter) {}
+
+    private record Partition(int specId, StructLikeWrapper values) {}
+
+    private final Planning planning;
+    private final IcebergSources sources;
+    private final CatalogTable table;
+    private final long at;
+    private final Query query;
+    private Selection selection = Selection.ofFiles(Set.of());
+    private Set<String> locations = Set.of();
+
+    private IndexedSnapshot(Planning planning, IcebergSources sources, CatalogTable table, long at, Query query) {
+        this.planning = planning;
+        this.sources = sources;
+        this.table = table;
+        this.at = at;
+        this.query = query;
+    }
+
+    /** With no index for the filter, or no instant for the snapshot, it is empty and the plan is the source's own. */
+    static Optional<IndexedSnapshot> of(
+            Planning planning, IcebergSources sources, Server server, TableState state, Query query) {
+        if (query.filter().op() == Expression.Operation.TRUE
+                || state.indexes().values().stream().noneMatch(Index::ready)) {
+            return Optional.empty();
+        }
+        try {
+            long at = server.source(state).instantOf(query.snapshotId());
+            TableState now = server.table(state.name());
+            if (!now.id().equals(state.id())) {
+                return Optional.empty();
+            }
+            now.checkReadable(at);
+            CatalogTable table = new CatalogTable(
+                    now, server.reader(state), new IcebergView(indexedAs(query.names(), now), Map.of()), now.snapshots());
+            IndexedSnapshot indexed = new IndexedSnapshot(planning, sources, table, at, query);
+            return Optional.ofNullable(indexed.selector().select(query.filter(), null)).map(indexed::narrowTo);
+        } catch (TidemarkException unusable) {
+            return Optional.empty();
+        }
+    }
+
+    boolean mayMatch(FileScanTask task) {
+        return locations.contains(locationOf(task));
+    }
+
+    /** Takes in the source's own plan. A value that was too common to count may be rare in the files that are left. */
+    void keepOnly(List<FileScanTask> tasks) {
+        Set<String> planned = tasks.stream().map(this::locationOf).collect(Collectors.toSet());
+        Selection left = Selection.ofFiles(selection.files().stream()
+                .filter(id -> planned.contains(locationOf(id)))
+                .collect(Collectors.toCollection(TreeSet::new)));
+        boolean again = selection.rows() > RowFiles.MOST_ROWS && left.files().size() < selection.files().size();
+        narrowTo(selection.and(left));
+        try {
+            if (again) {
+                narrowTo(Objects.requireNonNull(selector().select(query.filter(), left)));
+            }
+        } catch (TidemarkException unusable) {
+            // The plan is right as it is.
+        }
+    }
+
+    void dropDeadMatches() {
+        try {
+            narrowTo(Selection.ofFiles(selection.filesWithLiveMatches(table.reader(), at)));
+        } catch (TidemarkException unusable) {
+            // The plan is right with those files too.
+        }
+    }
+
+    /**
+     * Files of just the matching rows of those tasks that it has kept, if that is better. There is one for each partition, since
+     * engines take values from a file's partition, and leave to it the filters and joins that it decides.
+     */
+    Optional<List<DataFile>> copyRows(TableMetadata metadata, List<FileScanTask> tasks) {
+        RowFiles rowFiles = planning.rowFiles();
+        if (rowFiles == null || isLocal(metadata.location()) != isLocal(pathOf(table.state().paths().plans()))) {
+            return Optional.empty();
+        }
+        Map<String, DataFile> files = new HashMap<>();
+        tasks.forEach(task -> files.put(locationOf(task), task.file()));
+        Map<Long, Partition> partitions = new HashMap<>();
+        return NeededColumns.of(query.request(), query.filter(), schemasSinceSnapshot(metadata), table.state().schema())
+                .flatMap(columns -> rowFiles.write(
+                        new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
+                        id -> partitions.computeIfAbsent(
+                                id, _ -> partitionOf(metadata, Objects.requireNonNull(files.get(locationOf(id)))))))
+                .map(written -> written.entrySet().stream()
+                        .map(file -> describe(metadata.spec(file.getKey().specId()), file.getKey(), file.getValue()))
+                        .toList());
+    }
+
+    /** A request does not say when its client loaded the table. */
+    private List<org.apache.iceberg.Schema> schemasSinceSnapshot(TableMetadata metadata) {
+        int first = Objects.requireNonNullElse(metadata.snapshot(query.snapshotId()).schemaId(), 0);
+        return metadata.schemas().stream()
+                .filter(schema -> schema.schemaId() >= first || schema.schemaId() == metadata.currentSchemaId())
+                .toList();
+    }
+
+    private static Partition partitionOf(TableMetadata metadata, DataFile file) {
+        return new Partition(
+                file.specId(),
+                StructLikeWrapper.forType(metadata.spec(file.specId()).partitionType()).set(file.partition()));
+    }
+
+    private DataFile describe(PartitionSpec spec, Partition partition, ParquetSource file) {
+        return DataFiles.builder(spec)
+                .withPath(pathOf(file.location()))
+                .withFormat(FileFormat.PARQUET)
+                .withPartition(partition.values().get())
+                .withFileSizeInBytes(file.size())
+                .withRecordCount(file.rows())
+                .build();
+    }
+
+    private FileSelector selector() {
+        return new FileSelector( table, at, new PlanRequest(query.request()).caseSensitive());
+    }
+
+    private IndexedSnapshot narrowTo(Selection narrower) {
+        selection = narrower;
+        locations = narrower.files().stream().map(this::locationOf).collect(Collectors.toSet());
+        return this;
+    }
+
+    private String locationOf(long id) {
+        return Objects.requireNonNull(table.state().file(id)).source().location();
+    }
+
+    private String locationOf(FileScanTask task) {
+        return sources.io().locate(task.file().location());
+    }
+
+    private String pathOf(String location) {
+        return IcebergPaths.of(planning.context().store(), location);
+    }
+
+    /** Whoever reads a source on S3 may have no way to our folder, and the other way round. */
+    private static boolean isLocal(String path) {
+        return Locations.isFileUri(IcebergPaths.toUri(path));
+    }
+
+    /** The indexed columns, under the names that a filter has for them, unless their values were of another kind then. */
+    private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
+        List<Column> columns = state.indexes().values().stream()
+                .filter(Index::ready)
+                .flatMap(index -> index.spec().columns().stream())
+                .distinct()
+                .flatMap(indexed -> Stream.ofNullable(names.asStruct().field(indexed.id()))
+                        .map(field -> NestedField.optional(field.fieldId(), field.name(), field.type()))
+                        .map(field -> Following.indexed(IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
+                                .getFirst()))
+                        .filter(column -> column.type().equals(indexed.type())))
+                .toList();
+        return new Schema(columns, List.of());
+    }
+}

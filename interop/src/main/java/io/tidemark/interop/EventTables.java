@@ -1,0 +1,98 @@
+package io.tidemark.interop;
+
+import io.tidemark.client.TableWriter;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.interop.source.SourceFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.CloseableIterable;
+
+/** The files that {@code spark/events.sql} wrote, as three tables: a plain Iceberg table, its follower, and an import. */
+final class EventTables {
+    static final String PLAIN = "db.events";
+    static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+    static final int DAYS = 32;
+
+    private static final int ROWS_PER_COMMIT = 9_000;
+    private static final double SHARE_OF_UPDATES = 0.3;
+
+    private final Table plain;
+    private final TableWriter own;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long commits;
+    private long keys;
+
+    /** The plain table is made afresh in the catalog, so a run leaves the generated one as it was. */
+    EventTables(Path generated, Catalog catalog, TidemarkClient client) throws IOException {
+        String version = Files.readString(generated.resolve("metadata/version-hint.text")).strip();
+        String metadata = generated.resolve("metadata/v" + version + ".metadata.json").toString();
+        Table original = new BaseTable(new StaticTableOperations(metadata, new LocalFileIO()), "generated");
+        plain = catalog.createTable(TableIdentifier.parse(PLAIN), original.schema(), original.spec());
+        AppendFiles append = plain.newAppend();
+        try (CloseableIterable<FileScanTask> tasks = original.newScan().includeColumnStats().planFiles()) {
+            tasks.forEach(task -> append.appendFile(task.file()));
+        }
+        append.commit();
+        client.follow("followed", "lake", PLAIN, null);
+        client.post(
+                "/iceberg/imports",
+                Map.of(
+                        "table", "own",
+                        "source", Path.of(metadata).toUri().toString(),
+                        "format", "iceberg",
+                        "properties", Map.of("tidemark.key", "shipment_id")));
+        own = client.table("own").writer();
+    }
+
+    /** The postcode of a rank, where 0 is the commonest. */
+    static String postcode(long rank) {
+        long code = rank * 2654435761L % 452406240;
+        return "%c%c%d %d%c%c"
+                .formatted(
+                        letter(code),
+                        letter(code / 26),
+                        1 + code / 676 % 99,
+                        code / 66924 % 10,
+                        letter(code / 669240),
+                        letter(code / 17400240));
+    }
+
+    /**
+     * One commit of the same rows to the plain table and to ours, where some are updates of earlier ones. They lie after the
+     * last day and have postcodes of their own, so every table must give the same answers throughout.
+     */
+    void ingest() {
+        Instant time = START.plus(Duration.ofDays(DAYS)).plusSeconds(commits);
+        List<Object[]> rows = IntStream.range(0, ROWS_PER_COMMIT)
+                .mapToObj(_ -> new Object[] {
+                    nextKey(), 0, "0" + postcode(random.nextInt(1_800_000)), "created", time, random.nextInt(401), 500, null
+                })
+                .toList();
+        own.write("ingest-" + commits++, rows).instantOrThrow();
+        plain.newAppend().appendFile(new SourceFiles(plain).data(rows)).commit();
+    }
+
+    private String nextKey() {
+        long serial = keys > 0 && random.nextDouble() < SHARE_OF_UPDATES ? random.nextLong(keys) : keys++;
+        return new UUID(serial * 0x9E3779B97F4A7C15L, serial).toString();
+    }
+
+    private static char letter(long number) {
+        return (char) ('A' + number % 26);
+    }
+}

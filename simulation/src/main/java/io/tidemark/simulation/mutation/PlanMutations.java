@@ -1,0 +1,30 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules of query plans, and of lookups that workers share. */
+final class PlanMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "plan-unsearched-files",
+                    "A search that is cut short keeps the files that it has not ruled out",
+                    "Keep only those with a match so far",
+                    new Edit("MatchFinder", "tally.entries.putIfAbsent(id, 1L)", "tally.entries.get(id)")),
+            new Mutation(
+                    "plan-greatest-value",
+                    "A file's bounds include its greatest value",
+                    "End them at that value",
+                    new Edit("FileBounds", "return KeyRange.exactly(key).to();", "return key;")),
+            new Mutation(
+                    "plan-erased-bounds",
+                    "Statistics go once one of their files has expired",
+                    "Keep them",
+                    new Edit("PlanObjects", "return last < state.files().nextId()", "return last < 0")),
+            new Mutation(
+                    "spread-failed-task",
+                    "The server fetches the rows of a task that has failed",
+                    "Take such rows for fetched",
+                    new Edit("SpreadFetch", "failed.forEach(rows::remove)", "failed.size()")));
+
+    private PlanMutations() {}
+}

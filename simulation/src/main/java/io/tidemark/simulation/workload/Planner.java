@@ -1,0 +1,116 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.MatchFinder;
+import io.tidemark.engine.lookup.Probe;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.plan.FileStatistics;
+import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.Cells;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A query engine: it has a server plan a filter, and must find every matching row in the files that the plan names. */
+final class Planner {
+    private final Client client;
+    private final World world;
+    private final Dice dice;
+
+    Planner(Cluster cluster, Client client) {
+        this.client = client;
+        this.world = cluster.world();
+        this.dice = world.dice();
+    }
+
+    void step() {
+        TableState state = client.table();
+        List<Index> ready = state.indexes().values().stream().filter(Index::ready).toList();
+        if (ready.isEmpty()) {
+            return;
+        }
+        Index index = dice.oneOf(ready);
+        long at = dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
+        Question question = Question.random(dice, client.oracle().model(), state.schema(), index);
+        try {
+            List<List<@Nullable Object>> rows = client.ask(
+                    "plan", (server, _) -> rowsOfPlan(server.reader(state), state, at, new Probe(index, question.condition())));
+            client.oracle().model().check("a plan for " + question, at, question::matches, rows);
+        } catch (TidemarkException e) {
+            boolean expired = (e.code() == ErrorCode.EXPIRED || e instanceof MissingObjectException)
+                    && at < client.oracle().state().horizon();
+            boolean dropped = !client.oracle().state().indexes().containsKey(index.id())
+                    && Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_READY, ErrorCode.INVALID).contains(e.code());
+            if (!expired && !dropped && !client.oracle().explains(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private List<List<@Nullable Object>> rowsOfPlan(TableReader reader, TableState state, long at, Probe probe) {
+        NodeContext context = reader.context();
+        Set<Long> admitted = byStatistics(reader, state, at, probe);
+        long counted = dice.among(2, 20, 10_000, 10_000);
+        Selection selection = Selection.of(new MatchFinder(reader)
+                .find(state, at, probe, admitted::contains, new MatchFinder.Limits(counted, 2 * counted)));
+        List<Column> columns = state.schema().columns();
+        Collection<ParquetSource> copies = new RowFiles(context)
+                .write(new RowFiles.Request(reader, state, at, selection, columns), id -> id % 2)
+                .map(Map::values)
+                .orElse(null);
+        if (copies == null) {
+            Set<Long> files = selection.filesWithLiveMatches(reader, at);
+            return Reply.drain(reader.lookup(probe, files::contains, ReadOptions.LATEST.withAt(at)), () -> {})
+                    .rows();
+        }
+        world.reach(RarePath.PLAN_OF_ROWS);
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        copies.forEach(copy -> context.parquet().open(copy).rows(columns).forEachRemaining(row -> rows.add(Cells.row(row))));
+        return rows;
+    }
+
+    private Set<Long> byStatistics(TableReader reader, TableState state, long at, Probe probe) {
+        List<Long> files = state.filesAt(at).map(DataFile::id).toList();
+        Column first = probe.index().spec().columns().getFirst();
+        KeyEncoder encoder = new KeyEncoder(List.of(first));
+        List<KeyRange> ranges = switch (probe.condition()) {
+            case Condition.In in ->
+                in.values().stream()
+                        .map(value -> KeyRange.exactly(encoder.encode(new Object[] {Objects.requireNonNull(value[0])})))
+                        .toList();
+            case Condition.Prefix prefix -> List.of(encoder.prefix(prefix.leading()));
+            case Condition.Range range -> List.of(encoder.range(range.from(), range.to()));
+            default -> null;
+        };
+        if (ranges == null || state.following() != null) {
+            return Set.copyOf(files);
+        }
+        Set<Long> admitted = new FileStatistics(reader, state).admitting(files, first, ranges);
+        world.reachIf(admitted.size() < files.size(), RarePath.FILE_RULED_OUT_BY_STATISTICS);
+        return admitted;
+    }
+}
