@@ -27,6 +27,7 @@ NODE_OPTIONS = [
     "--set=clean_millis=3000",
     "--set=checkpoint_slots=20",
     "--set=task_rows=400",
+    "--set=spread_pages=3",
     "--set=segment_rows=2500",
     "--set=small_run_rows=100",
     "--set=settle_rows_per_key=4",

@@ -23,6 +23,9 @@ import java.util.Map;
  * @param tailHeapKeys the most unsettled keys of a table that a server holds. Reads that need more are turned away.
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
+ * @param planRowsPerMatch a plan copies the matching rows if their files have this many rows for each
+ * @param boundsFiles the file ids whose statistics are stored together
+ * @param spreadPages workers read a batch of a lookup's rows, or of footers, if it takes this many pages
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
  */
@@ -41,6 +44,9 @@ public record Settings(
         long tailHeapKeys,
         long fileRows,
         long fileBytes,
+        long planRowsPerMatch,
+        long boundsFiles,
+        long spreadPages,
         long openTables,
         long idleMillis) {
     public static final Settings DEFAULT = new Settings(
@@ -58,6 +64,9 @@ public record Settings(
             64_000_000,
             1 << 19,
             512 << 20,
+            4096,
+            256,
+            64,
             8,
             5000);
 

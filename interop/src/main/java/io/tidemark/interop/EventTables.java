@@ -39,12 +39,15 @@ final class EventTables {
 
     /** The plain table is made afresh in the catalog, so a run leaves the generated one as it was. */
     EventTables(Path generated, Catalog catalog, TidemarkClient client) throws IOException {
-        String version = Files.readString(generated.resolve("metadata/version-hint.text")).strip();
-        String metadata = generated.resolve("metadata/v" + version + ".metadata.json").toString();
+        String version = Files.readString(generated.resolve("metadata/version-hint.text"))
+                .strip();
+        String metadata =
+                generated.resolve("metadata/v" + version + ".metadata.json").toString();
         Table original = new BaseTable(new StaticTableOperations(metadata, new LocalFileIO()), "generated");
         plain = catalog.createTable(TableIdentifier.parse(PLAIN), original.schema(), original.spec());
         AppendFiles append = plain.newAppend();
-        try (CloseableIterable<FileScanTask> tasks = original.newScan().includeColumnStats().planFiles()) {
+        try (CloseableIterable<FileScanTask> tasks =
+                original.newScan().includeColumnStats().planFiles()) {
             tasks.forEach(task -> append.appendFile(task.file()));
         }
         append.commit();
@@ -52,10 +55,14 @@ final class EventTables {
         client.post(
                 "/iceberg/imports",
                 Map.of(
-                        "table", "own",
-                        "source", Path.of(metadata).toUri().toString(),
-                        "format", "iceberg",
-                        "properties", Map.of("tidemark.key", "shipment_id")));
+                        "table",
+                        "own",
+                        "source",
+                        Path.of(metadata).toUri().toString(),
+                        "format",
+                        "iceberg",
+                        "properties",
+                        Map.of("tidemark.key", "shipment_id")));
         own = client.table("own").writer();
     }
 
@@ -80,7 +87,14 @@ final class EventTables {
         Instant time = START.plus(Duration.ofDays(DAYS)).plusSeconds(commits);
         List<Object[]> rows = IntStream.range(0, ROWS_PER_COMMIT)
                 .mapToObj(_ -> new Object[] {
-                    nextKey(), 0, "0" + postcode(random.nextInt(1_800_000)), "created", time, random.nextInt(401), 500, null
+                    nextKey(),
+                    0,
+                    "0" + postcode(random.nextInt(1_800_000)),
+                    "created",
+                    time,
+                    random.nextInt(401),
+                    500,
+                    null
                 })
                 .toList();
         own.write("ingest-" + commits++, rows).instantOrThrow();

@@ -66,7 +66,8 @@ public final class Spark implements AutoCloseable {
     /** From files and sockets, since it started. Only Linux tells. */
     public long bytesRead() {
         try {
-            return Long.parseLong(Files.readString(Path.of("/proc/" + process.pid() + "/io")).split("\\s+", -1)[1]);
+            return Long.parseLong(
+                    Files.readString(Path.of("/proc/" + process.pid() + "/io")).split("\\s+", -1)[1]);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

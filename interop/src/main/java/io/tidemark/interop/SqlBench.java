@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "sql",
-        description = "Times queries in stock Spark and PyIceberg on a plain Iceberg table, its follower and an import, under ingest.")
+        description =
+                "Times queries in stock Spark and PyIceberg on a plain Iceberg table, its follower and an import, under ingest.")
 final class SqlBench implements Callable<Integer> {
     private static final Path HOME = Path.of(System.getProperty("tidemark.home", "."));
     private static final Map<String, String> TABLES = new LinkedHashMap<>();
@@ -96,11 +97,13 @@ final class SqlBench implements Callable<Integer> {
                     .allow(data.toUri().toString())
                     .allow(warehouse.toUri().toString())
                     .catalog("lake", catalog.restProperties(dir.resolve("lake.properties")))
-                    .nodeArguments(settings.stream().map(setting -> "--set=" + setting).toList())
+                    .nodeArguments(
+                            settings.stream().map(setting -> "--set=" + setting).toList())
                     .build());
             String url = cluster.serverUrls().getFirst();
             try (TidemarkClient client = InteropBench.connect(cluster);
-                    Spark spark = new Spark(HOME.resolve("interop/spark/run"), url, cores, Files.createDirectories(data))) {
+                    Spark spark =
+                            new Spark(HOME.resolve("interop/spark/run"), url, cores, Files.createDirectories(data))) {
                 EventTables tables = new EventTables(generated(spark), writers, client);
                 buildIndexes(client);
                 nameCatalog(spark, "source", catalog.uri());
@@ -129,9 +132,11 @@ final class SqlBench implements Callable<Integer> {
         all.put("commonest_postcode_by_status", round -> byStatus + postcodeIs(round) + " GROUP BY status");
         all.put(
                 "prefix_by_status",
-                round -> byStatus + "postcode LIKE '" + EventTables.postcode(RANK + 200 + round).replaceAll("..$", "")
-                        + "%%' GROUP BY status");
-        all.put("postcode_in_a_week", round -> "SELECT * FROM %1$s WHERE " + postcodeIs(50 + round) + " AND " + days(2 + round, 7));
+                round -> byStatus + "postcode LIKE '"
+                        + EventTables.postcode(RANK + 200 + round).replaceAll("..$", "") + "%%' GROUP BY status");
+        all.put(
+                "postcode_in_a_week",
+                round -> "SELECT * FROM %1$s WHERE " + postcodeIs(50 + round) + " AND " + days(2 + round, 7));
         all.put("one_day_by_status", round -> byStatus + days(2 + round, 1) + " GROUP BY status");
         all.put("one_week_by_status", round -> byStatus + days(2 + round, 7) + " GROUP BY status");
         all.put(
@@ -167,16 +172,21 @@ final class SqlBench implements Callable<Integer> {
                     .replace("${wide_files}", String.valueOf(wideFiles))
                     .replace("${seed}", String.valueOf(seed));
             spark.sql("SET spark.sql.defaultCatalog=lake");
-Arrays.stream(script.strip().split(";")).forEach(spark::sql);
+            Arrays.stream(script.strip().split(";")).forEach(spark::sql);
         }
         return table;
     }
 
     private void buildIndexes(TidemarkClient client) {
+        IndexDefinition postcode = IndexDefinition.of("postcode", "postcode");
         for (String table : List.of("own", "followed")) {
-            client.table(table).createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
+            client.table(table)
+                    .createIndex(include.isEmpty() ? postcode : postcode.including(include.toArray(String[]::new)))
+                    .awaitReady();
         }
-        client.table("own").createIndex(IndexDefinition.of("key", "shipment_id")).awaitReady();
+        client.table("own")
+                .createIndex(IndexDefinition.of("key", "shipment_id"))
+                .awaitReady();
     }
 
     /** With no cache each query loads the table's latest snapshot. */
@@ -205,7 +215,11 @@ Arrays.stream(script.strip().split(";")).forEach(spark::sql);
                 throw new IOException(e);
             } finally {
                 stop.complete(true);
-                report.put("commits_per_second", 1000.0 * scheduler.await(commits) / scheduler.since(startNanos).toMillis());
+                report.put(
+                        "commits_per_second",
+                        1000.0
+                                * scheduler.await(commits)
+                                / scheduler.since(startNanos).toMillis());
             }
         }
     }
@@ -258,7 +272,9 @@ Arrays.stream(script.strip().split(";")).forEach(spark::sql);
                 python.command().add(EventTables.postcode(RANK + 500 + round));
             }
             Process process = python.start();
-            report.set("pyiceberg", Json.parse(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)));
+            report.set(
+                    "pyiceberg",
+                    Json.parse(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)));
             ok &= process.onExit().join().exitValue() == 0;
         }
     }

@@ -7,7 +7,6 @@ import io.tidemark.client.IndexDefinition;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.interop.source.Scrape;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,12 +54,14 @@ class RowPlansTest {
     @BeforeAll
     static void start() throws IOException {
         Path lake = Files.write(
-                folder.resolve("lake.properties"), List.of("type=hadoop", "warehouse=" + folder.resolve("lake").toUri()));
+                folder.resolve("lake.properties"),
+                List.of("type=hadoop", "warehouse=" + folder.resolve("lake").toUri()));
         cluster = new TestCluster(
                 folder,
                 "the cluster",
                 options -> options.catalog("lake", lake)
-                        .nodeArguments(List.of("--set=plan_rows_per_match=4", "--set=spread_pages=2", "--set=bounds_files=4")));
+                        .nodeArguments(List.of(
+                                "--set=plan_rows_per_match=4", "--set=spread_pages=2", "--set=bounds_files=4")));
         catalog = StockClients.connect(cluster.url(0), Map.of());
     }
 
@@ -78,11 +79,14 @@ class RowPlansTest {
         Map<Long, List<Object[]>> history = new TreeMap<>();
         for (int step = 0; step < 4; step++) {
             List<Object[]> updates = random.ints(200, 0, DAYS * ROWS_PER_DAY)
-                    .mapToObj(id -> new Object[] {id, "P" + random.nextInt(POSTCODES), "moved", FIRST_DAY.plusDays(DAYS)})
+                    .mapToObj(
+                            id -> new Object[] {id, "P" + random.nextInt(POSTCODES), "moved", FIRST_DAY.plusDays(DAYS)})
                     .toList();
             updates.forEach(row -> model.put((Integer) row[0], row));
             history.put(own.writer().write("update-" + step, updates).instantOrThrow(), List.copyOf(model.values()));
-            List<Object[]> keys = random.ints(100, 0, DAYS * ROWS_PER_DAY).mapToObj(id -> new Object[] {id}).toList();
+            List<Object[]> keys = random.ints(100, 0, DAYS * ROWS_PER_DAY)
+                    .mapToObj(id -> new Object[] {id})
+                    .toList();
             keys.forEach(key -> model.remove(key[0]));
             history.put(own.writer().delete("delete-" + step, keys).instantOrThrow(), List.copyOf(model.values()));
             if (step == 1) {
@@ -105,7 +109,9 @@ class RowPlansTest {
                     .satisfies(task -> {
                         assertThat(task.file().location()).contains("/plans/rows-");
                         assertThat(task.file().recordCount())
-                                .isEqualTo(past.getValue().stream().filter(row -> row[1].equals("P7")).count());
+                                .isEqualTo(past.getValue().stream()
+                                        .filter(row -> row[1].equals("P7"))
+                                        .count());
                     });
         }
     }
@@ -113,10 +119,12 @@ class RowPlansTest {
     @Test
     void aCommonValueAndAClientThatAsksForThemGetWholeFiles() throws IOException {
         filled("whole", new HashMap<>());
-        assertThat(plan(load("whole").newScan().filter(Expressions.startsWith("postcode", "P")))).hasSize(DAYS);
+        assertThat(plan(load("whole").newScan().filter(Expressions.startsWith("postcode", "P"))))
+                .hasSize(DAYS);
         try (RESTCatalog files = StockClients.connect(cluster.url(1), Map.of("warehouse", "files"))) {
             Table table = files.loadTable(TableIdentifier.of("default", "whole"));
-            assertThat(plan(table.newScan().filter(Expressions.equal("postcode", "P7")))).hasSize(DAYS);
+            assertThat(plan(table.newScan().filter(Expressions.equal("postcode", "P7"))))
+                    .hasSize(DAYS);
         }
     }
 
@@ -142,7 +150,9 @@ class RowPlansTest {
             Files.writeString(bounds, "damaged");
         }
         try (RESTCatalog other = StockClients.connect(cluster.url(1), Map.of())) {
-            assertThat(plan(other.loadTable(TableIdentifier.of("default", "days")).newScan().filter(threeDays)))
+            assertThat(plan(other.loadTable(TableIdentifier.of("default", "days"))
+                            .newScan()
+                            .filter(threeDays)))
                     .hasSize(3);
         }
     }
@@ -157,7 +167,9 @@ class RowPlansTest {
 
         own.clean(Duration.ZERO);
         assertThat(copies).allMatch(Files::exists);
-        own.writer().delete("erase", List.of(new Object[] {0}, new Object[] {5 * ROWS_PER_DAY})).instantOrThrow();
+        own.writer()
+                .delete("erase", List.of(new Object[] {0}, new Object[] {5 * ROWS_PER_DAY}))
+                .instantOrThrow();
         own.compact(true);
         own.clean(Duration.ZERO, true);
         assertThat(copies).noneMatch(Files::exists);
@@ -173,7 +185,11 @@ class RowPlansTest {
             long before = own.info().instant();
             own.writer().delete("delete", List.<Object[]>of(new Object[] {107})).instantOrThrow();
             compare(spark, "tidemark.default.parcels", "manifests.default.parcels", 1);
-            compare(spark, "tidemark.default.`parcels@" + before + "`", "manifests.default.`parcels@" + before + "`", 1);
+            compare(
+                    spark,
+                    "tidemark.default.`parcels@" + before + "`",
+                    "manifests.default.`parcels@" + before + "`",
+                    1);
             assertThatThrownBy(() -> spark.sql("DELETE FROM default.parcels WHERE postcode = 'P7'"));
             assertThat(cluster.scan("parcels")).hasSize(DAYS * ROWS_PER_DAY - 1);
 
@@ -182,8 +198,14 @@ class RowPlansTest {
             spark.sql(
                     "INSERT INTO lake.db.parcels SELECT id, postcode, status, day, struct(id, array(status)) FROM default.parcels");
             cluster.client.follow("followed", "lake", "db.parcels", null);
-            cluster.client.table("followed").createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
-            String first = spark.sql("SELECT snapshot_id FROM lake.db.parcels.snapshots").rows().getFirst().getFirst();
+            cluster.client
+                    .table("followed")
+                    .createIndex(IndexDefinition.of("postcode", "postcode"))
+                    .awaitReady();
+            String first = spark.sql("SELECT snapshot_id FROM lake.db.parcels.snapshots")
+                    .rows()
+                    .getFirst()
+                    .getFirst();
             spark.sql("DELETE FROM lake.db.parcels WHERE id % 3 = 0");
             compare(spark, "tidemark.default.followed", "lake.db.parcels", DAYS);
             compare(
@@ -191,12 +213,21 @@ class RowPlansTest {
                     "(SELECT *, _file, _pos FROM tidemark.default.followed VERSION AS OF " + first + ")",
                     "(SELECT *, _file, _pos FROM lake.db.parcels VERSION AS OF " + first + ")",
                     DAYS);
-            assertSame(spark, "SELECT box.tags FROM %s WHERE postcode = 'P7' AND box.kg > 900", "default.followed", "lake.db.parcels");
-            assertThat(Launchers.python(cluster, Map.of(), "-m", "unittest", "check_row_plans")).contains("Ran 1 test");
+            assertSame(
+                    spark,
+                    "SELECT box.tags FROM %s WHERE postcode = 'P7' AND box.kg > 900",
+                    "default.followed",
+                    "lake.db.parcels");
+            assertThat(Launchers.python(cluster, Map.of(), "-m", "unittest", "check_row_plans"))
+                    .contains("Ran 1 test");
 
             spark.sql("ALTER TABLE lake.db.parcels RENAME COLUMN status TO old_status");
             spark.sql("ALTER TABLE lake.db.parcels ADD COLUMN status STRING");
-            assertSame(spark, "SELECT status, old_status FROM %s WHERE postcode = 'P7'", "default.followed", "lake.db.parcels");
+            assertSame(
+                    spark,
+                    "SELECT status, old_status FROM %s WHERE postcode = 'P7'",
+                    "default.followed",
+                    "lake.db.parcels");
         }
     }
 
@@ -214,7 +245,8 @@ class RowPlansTest {
                 "SELECT a.id FROM %1$s a JOIN %1$s b ON a.day = b.day WHERE a.postcode = 'P7' AND b.id = 1234")) {
             assertSame(spark, query, planned, plain);
         }
-        assertThat(spark.sql("SELECT DISTINCT input_file_name() FROM " + planned + " WHERE postcode = 'P7'").rows())
+        assertThat(spark.sql("SELECT DISTINCT input_file_name() FROM " + planned + " WHERE postcode = 'P7'")
+                        .rows())
                 .hasSize(files)
                 .allMatch(row -> row.getFirst().contains("/plans/rows-"));
     }
@@ -223,7 +255,8 @@ class RowPlansTest {
         assertThat(spark.sql(query.formatted(planned)).rows())
                 .as(query)
                 .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(spark.sql(query.formatted(plain)).rows());
+                .containsExactlyInAnyOrderElementsOf(
+                        spark.sql(query.formatted(plain)).rows());
     }
 
     private static List<Filter> filters(Random random) {
@@ -231,12 +264,21 @@ class RowPlansTest {
         LocalDate day = FIRST_DAY.plusDays(random.nextInt(DAYS + 1));
         int id = random.nextInt(DAYS * ROWS_PER_DAY);
         Filter equal = new Filter(Expressions.equal("postcode", postcode), row -> row[1].equals(postcode));
-        Filter prefix = new Filter(Expressions.startsWith("postcode", postcode), row -> ((String) row[1]).startsWith(postcode));
-        Filter since = new Filter(Expressions.greaterThanOrEqual("day", day.toString()), row -> !((LocalDate) row[3]).isBefore(day));
+        Filter prefix =
+                new Filter(Expressions.startsWith("postcode", postcode), row -> ((String) row[1]).startsWith(postcode));
+        Filter since = new Filter(
+                Expressions.greaterThanOrEqual("day", day.toString()), row -> !((LocalDate) row[3]).isBefore(day));
         Filter key = new Filter(Expressions.equal("id", id), row -> row[0].equals(id));
         Filter other = new Filter(Expressions.notEqual("status", "s1"), row -> !row[2].equals("s1"));
         return List.of(
-                equal, since, key, or(equal, prefix), and(prefix, since), and(equal, other), or(and(prefix, since), key), or(equal, since));
+                equal,
+                since,
+                key,
+                or(equal, prefix),
+                and(prefix, since),
+                and(equal, other),
+                or(and(prefix, since), key),
+                or(equal, since));
     }
 
     private static Filter and(Filter left, Filter right) {
@@ -260,7 +302,9 @@ class RowPlansTest {
                 null);
         for (int day = 0; day < DAYS; day++) {
             List<Object[]> rows = IntStream.range(day * ROWS_PER_DAY, (day + 1) * ROWS_PER_DAY)
-                    .mapToObj(id -> new Object[] {id, "P" + id % POSTCODES, "s" + id % 3, FIRST_DAY.plusDays(id / ROWS_PER_DAY)})
+                    .mapToObj(id ->
+                            new Object[] {id, "P" + id % POSTCODES, "s" + id % 3, FIRST_DAY.plusDays(id / ROWS_PER_DAY)
+                            })
                     .toList();
             rows.forEach(row -> model.put((Integer) row[0], row));
             own.writer().write("day-" + day, rows).instantOrThrow();
@@ -276,7 +320,8 @@ class RowPlansTest {
 
     private static List<String> read(Table table, Expression filter) throws IOException {
         List<String> rows = new ArrayList<>();
-        try (CloseableIterable<Record> records = IcebergGenerics.read(table).where(filter).select("id", "status").build()) {
+        try (CloseableIterable<Record> records =
+                IcebergGenerics.read(table).where(filter).select("id", "status").build()) {
             records.forEach(row -> rows.add(row.getField("id") + " " + row.getField("status")));
         }
         return rows;

@@ -8,6 +8,7 @@ import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
@@ -147,12 +148,15 @@ public final class Cleanup {
         Stream<String> listed = Stream.of(
                         listUploads(state, effort),
                         list(state.paths().work()),
+                        list(state.paths().plans()),
                         list(state.paths().iceberg()))
                 .flatMap(List::stream);
         return new Doomed(
                 state.instant(),
                 Stream.concat(listed, incoming.stream())
-                        .filter(garbage::includes)
+                        .filter(location -> garbage.includes(location)
+                                || PlanObjects.tooOld(
+                                        state, location, term.scheduler().nowMillis()))
                         .toList());
     }
 

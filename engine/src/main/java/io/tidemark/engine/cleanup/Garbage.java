@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Shard;
@@ -58,6 +59,9 @@ public final class Garbage {
                     && location.compareTo(paths.iceberg(
                                     state.snapshots().firstEntry().getValue().timeMillis()))
                             < 0;
+        }
+        if (location.startsWith(paths.plans())) {
+            return PlanObjects.outdated(state, location);
         }
         OptionalLong pin = paths.pinOf(location);
         if (pin.isPresent()) {

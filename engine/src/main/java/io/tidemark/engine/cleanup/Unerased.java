@@ -2,6 +2,7 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.index.RunUpkeep;
+import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.log.TableLog;
@@ -47,6 +48,7 @@ public record Unerased(NodeContext node, TableState state) {
                 () -> versions.stream().map(old -> holder(old.location(), Reason.OLD_VERSION, 0, old.why())),
                 this::indexes,
                 () -> dataFiles(false),
+                this::ofPlans,
                 this::unreferenced,
                 this::imported);
         return kinds.stream().flatMap(Supplier::get);
@@ -119,6 +121,18 @@ public record Unerased(NodeContext node, TableState state) {
                                 + (index.building()
                                         ? " is being built: purge again once it is ready"
                                         : " has entries of expired files: run `tidemark clean --purge`")));
+    }
+
+    private Stream<Holder> ofPlans() {
+        return node.store().list(state.paths().plans(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location ->
+                        PlanObjects.outdated(state, location) || PlanObjects.predatesACommit(state, location))
+                .map(location -> holder(
+                        location,
+                        Reason.RETAINED,
+                        0,
+                        "a query of an older instant left it: run `tidemark clean --retain 0s --purge`"));
     }
 
     private Stream<Holder> unreferenced() {

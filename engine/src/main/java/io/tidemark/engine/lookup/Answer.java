@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,15 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         return options.addresses()
                 ? new Object[] {Address.fileId(row.address()), (long) Address.position(row.address())}
                 : row.values();
+    }
+
+    /** Of the row that it gave last. */
+    public long lastAddress() {
+        return Objects.requireNonNull(last).address();
+    }
+
+    public long lastFileId() {
+        return Address.fileId(lastAddress());
     }
 
     /** Once drained: what to pass as {@code after}, if the limit cut the answer short. */

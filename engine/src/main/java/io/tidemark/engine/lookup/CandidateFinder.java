@@ -16,19 +16,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
 final class CandidateFinder {
     private final TableView view;
     private final Index index;
+    private final LongPredicate files;
     private final ReadTrace trace;
     private final Map<Long, KeyRange> fromTail = new LinkedHashMap<>();
     private final KeyRanges remaining;
     private final boolean oneKey;
     private final boolean askedTail;
 
-    CandidateFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
+    CandidateFinder(TableView view, Index index, KeyRanges ranges, LongPredicate files, ReadTrace trace) {
+        this.files = files;
         this.view = view;
         this.index = index;
         this.trace = trace;
@@ -44,8 +47,13 @@ final class CandidateFinder {
                 && index.spec().encodesKeyOf(view.state().schema());
     }
 
+    /** Whether the file is in the table, and its rows are asked for. */
+    boolean searches(long fileId) {
+        return files.test(fileId) && view.file(fileId) != null;
+    }
+
     boolean findsMoreThan(int count, long after) {
-        AddressWindow window = new AddressWindow(after, count, id -> view.file(id) != null, _ -> false);
+        AddressWindow window = new AddressWindow(after, count, this::searches, _ -> false);
         fill(window);
         return window.finish().length == count && window.ceiling() != Address.AFTER_ALL;
     }

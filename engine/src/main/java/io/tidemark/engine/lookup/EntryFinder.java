@@ -28,15 +28,16 @@ final class EntryFinder {
     private final TableView view;
     private final IndexSpec spec;
     private final ReadTrace trace;
+    private final CandidateFinder places;
     private final List<Search> searches = new ArrayList<>();
     private final boolean oneRecordKey;
 
-    EntryFinder(TableView view, Index index, KeyRanges ranges, ReadTrace trace) {
+    EntryFinder(TableView view, Index index, KeyRanges ranges, LongPredicate files, ReadTrace trace) {
         this.view = view;
         this.spec = index.spec();
         this.trace = trace;
         this.oneRecordKey = ranges.oneKey() && spec.encodesKeyOf(view.state().schema());
-        CandidateFinder places = new CandidateFinder(view, index, ranges, trace);
+        this.places = new CandidateFinder(view, index, ranges, files, trace);
         if (!places.fromTail().isEmpty()) {
             searches.add(lastWrites(index, places.fromTail()));
         }
@@ -155,7 +156,7 @@ final class EntryFinder {
         @Override
         public void accept(byte[] bytes, int start, int end, long fileId, int position) {
             long address = Address.of(fileId, position);
-            if (addresses.test(address) && view.file(fileId) != null) {
+            if (addresses.test(address) && places.searches(fileId)) {
                 window.offer(new Entry(Arrays.copyOfRange(bytes, start, end), address));
             }
         }

@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -36,8 +35,11 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
         ParquetFiles files = node.parquet();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(columns, bytes);
-        new Fanout(node.scheduler(), node.store())
-                .map(pieces, piece -> files.fetch(piece.file(), columns, piece.positions()))
+        node.scheduler()
+                .map(
+                        pieces,
+                        ReadWorkers.parallelism(node.store()),
+                        piece -> files.fetch(piece.file(), columns, piece.positions()))
                 .forEach(rows -> rows.forEach(writer::write));
         return new Fetched(writer.finish("fetched.parquet"), bytes.toByteArray());
     }

@@ -74,8 +74,7 @@ final class Lookup implements ReadAhead.Reads {
 
     /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
     private AddressWindow search(LongPredicate supersedesEarlier) {
-        AddressWindow window =
-                new AddressWindow(searchedThrough, windowSize, id -> view.file(id) != null, supersedesEarlier);
+        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, supersedesEarlier);
         finder.fill(window);
         return window;
     }

@@ -40,7 +40,7 @@ public final class MatchFinder {
     private final TableSource source;
 
     public MatchFinder(TableReader reader) {
-NodeContext context = reader.context();
+        NodeContext context = reader.context();
         this.readers = Readers.of(context);
         this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = reader.source();
@@ -57,7 +57,8 @@ NodeContext context = reader.context();
                 limits);
         Map<Long, Long> entries = new TreeMap<>();
         if (!ranges.ranges().isEmpty()) {
-            fanout.map(List.copyOf(probe.index().coverage().runs().values()), search::in).forEach(entries::putAll);
+            fanout.map(List.copyOf(probe.index().coverage().runs().values()), search::in)
+                    .forEach(entries::putAll);
             for (long id : probe.index().coverage().debt()) {
                 if (search.files.test(id) && state.file(id) instanceof DataFile file) {
                     entries.put(id, 1L + file.rows() / DEBT_ROWS_PER_ENTRY);
@@ -66,7 +67,8 @@ NodeContext context = reader.context();
         }
         // A hot record key has an entry for each of its versions, and a lookup passes over the dead ones.
         boolean recordKeys = index.encodesKeyOf(state.schema()) && ranges.allExact();
-        return new Matches(probe, entries, search.counting(), recordKeys ? ranges.ranges().size() : Matches.MANY);
+        return new Matches(
+                probe, entries, search.counting(), recordKeys ? ranges.ranges().size() : Matches.MANY);
     }
 
     private final class Search {
@@ -95,7 +97,7 @@ NodeContext context = reader.context();
             }
             Tally tally = new Tally(this, stored.run());
             try {
-                readers.runs().find(index.layout(), stored.run(), ranges.ranges(), tally);
+                readers.runs().find(index.layout(), stored.run(), index.entryRanges(ranges.ranges()), tally);
                 return tally.entries;
             } catch (DamagedObjectException damage) {
                 new Recovery(source).reportRuns(source.fresh(), damage.location());
@@ -136,9 +138,7 @@ NodeContext context = reader.context();
         }
 
         long[] wantedFiles() {
-            return Arrays.stream(run.fileIds())
-                    .filter(search.files)
-                    .toArray();
+            return Arrays.stream(run.fileIds()).filter(search.files).toArray();
         }
 
         private boolean hasEveryFile() {

@@ -2,11 +2,17 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Index;
 import java.util.List;
 
 /** A condition on a ready index of some state. */
 public record Probe(Index index, Condition condition) {
+    /** Whether a lookup of these columns reads no data file. */
+    public boolean covers(Schema schema, List<Column> columns) {
+        return index.spec().covering() && CoveredRows.possible(index.spec(), schema, columns);
+    }
+
     /** For a lookup on a later state, in which the index's name may be another's. */
     public Condition conditionOn(List<Column> columns) {
         if (!columns.equals(index.spec().columns())) {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.engine.task.Task;
+import io.tidemark.store.ObjectStore;
 import java.util.Optional;
 
 /** The workers to which a server hands the heavy parts of its reads. */
@@ -16,6 +17,11 @@ public interface ReadWorkers {
             return Optional.empty();
         }
     };
+
+    /** How many files a task reads at once: one for each core on a near store, and more where they mostly wait. */
+    static int parallelism(ObjectStore store) {
+        return Math.min(64, 2 * store.distance().usefulParallelism());
+    }
 
     int count();
 

@@ -4,6 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.engine.lookup.SpreadFetch.Want;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.run.IndexSpec;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -29,6 +31,7 @@ final class RowFetcher {
 
     private final TableView view;
     private final KeptFetches fetches;
+    private final SpreadFetch spread;
     private final KeyRanges ranges;
     private final ReadTrace trace;
     private final int wantedColumns;
@@ -42,27 +45,37 @@ final class RowFetcher {
     RowFetcher(
             TableView view,
             KeptFetches fetches,
+            SpreadFetch spread,
             IndexSpec index,
             KeyRanges ranges,
             List<Column> wanted,
             ReadTrace trace) {
-        this(view, fetches, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, trace);
+        this(view, fetches, spread, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, trace);
     }
 
     /** For addresses that come from no index. */
     RowFetcher(TableView view, List<Column> wanted, ReadTrace trace) {
-        this(view, new KeptFetches(view.readers()), List.of(), new KeyRanges(List.of()), wanted, trace);
+        this(
+                view,
+                new KeptFetches(view.readers()),
+                new SpreadFetch(view.readers().scheduler(), ReadWorkers.NONE, 0),
+                List.of(),
+                new KeyRanges(List.of()),
+                wanted,
+                trace);
     }
 
     private RowFetcher(
             TableView view,
             KeptFetches fetches,
+            SpreadFetch spread,
             List<Column> hashedColumns,
             KeyRanges ranges,
             List<Column> wanted,
             ReadTrace trace) {
         this.view = view;
         this.fetches = fetches;
+        this.spread = spread;
         this.ranges = ranges;
         this.trace = trace;
         this.wantedColumns = wanted.size();
@@ -88,7 +101,16 @@ final class RowFetcher {
                 ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions())
                 : null;
         List<FileCheck> checks = scheduler.await(checked);
-        IntFunction<List<Row>> fetchFile = i -> fetch(files.get(i).positions(), checks.get(i), early);
+        List<Want> wants = IntStream.range(0, files.size())
+                .mapToObj(i -> early != null
+                        ? new Want(
+                                files.get(i).file(), keyedColumns, files.get(i).positions())
+                        : want(files.get(i).positions(), checks.get(i)))
+                .toList();
+        Map<Long, List<Object[]>> known =
+                early != null ? Map.of(files.getFirst().file().id(), early) : ofWorkers(wants);
+        IntFunction<List<Row>> fetchFile = i ->
+                fetch(wants.get(i), checks.get(i), known.get(files.get(i).file().id()));
         boolean bulk = addresses.length > Lookup.FIRST_BATCH;
         List<List<Row>> fetched = view.fanout()
                 .map(
@@ -124,16 +146,33 @@ final class RowFetcher {
         return files;
     }
 
-    /** @param early the candidates' values with their keys, if they have been read already */
-    private List<Row> fetch(int[] candidates, FileCheck check, @Nullable List<Object[]> early) {
-        int[] positions = early != null
-                ? candidates
-                : Arrays.stream(candidates)
-                        .filter(position -> !check.kills(position))
-                        .toArray();
+    private Want want(int[] candidates, FileCheck check) {
+        int[] positions = Arrays.stream(candidates)
+                .filter(position -> !check.kills(position))
+                .toArray();
+        return new Want(
+                check.file(),
+                Arrays.stream(positions).anyMatch(check::needsKey) ? keyedColumns : plainColumns,
+                positions);
+    }
+
+    private Map<Long, List<Object[]>> ofWorkers(List<Want> wants) {
+        Map<Long, List<Object[]>> rows = spread.fetch(wants);
+        for (Want want : wants) {
+            if (rows.containsKey(want.file().id())) {
+                trace.fetchedRows(() -> "Workers fetched " + want.positions().length + " candidates from "
+                        + want.file().source().location());
+            }
+        }
+        return rows;
+    }
+
+    /** @param known the wanted values, if they have been read already */
+    private List<Row> fetch(Want want, FileCheck check, @Nullable List<Object[]> known) {
+        int[] positions = want.positions();
+        List<Column> columns = want.columns();
         boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
-        List<Column> columns = needsKeys || early != null ? keyedColumns : plainColumns;
-        List<Object[]> values = early != null ? early : read(check.file(), columns, positions);
+        List<Object[]> values = known != null ? known : read(check.file(), columns, positions);
         @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
         @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, keyColumns) : null;
         List<Row> rows = new ArrayList<>();

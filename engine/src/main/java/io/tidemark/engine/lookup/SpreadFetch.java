@@ -43,7 +43,9 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
 
     /** By file id, the wanted rows of those files that the workers have read. */
     Map<Long, List<Object[]>> fetch(List<Want> wants) {
-        List<Want> real = wants.stream().filter(want -> !want.columns().isEmpty() && want.positions().length > 0).toList();
+        List<Want> real = wants.stream()
+                .filter(want -> !want.columns().isEmpty() && want.positions().length > 0)
+                .toList();
         int count = real.stream().mapToLong(SpreadFetch::pagesOf).sum() < leastPages ? 0 : workers.count();
         if (count == 0) {
             return Map.of();
@@ -54,7 +56,8 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
             rows.put(want.file().id(), Arrays.asList(new Object[want.positions().length][]));
             for (Piece piece : piecesOf(want)) {
                 int worker = (int) ((want.file().id() + want.positions()[piece.from()] / PIECE_ROWS) % count);
-                lines.computeIfAbsent(new Line(worker, want.columns()), _ -> new ArrayList<>()).add(piece);
+                lines.computeIfAbsent(new Line(worker, want.columns()), _ -> new ArrayList<>())
+                        .add(piece);
             }
         }
         scheduler
@@ -67,8 +70,10 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
     private Set<Long> run(Line line, List<Piece> pieces, Map<Long, List<Object[]>> rows) {
         Set<Long> failed = new HashSet<>();
         for (List<Piece> some : Groups.ofSize(pieces, PIECES_PER_TASK)) {
-            FetchRows task = new FetchRows(line.columns(), some.stream().map(Piece::forWorker).toList());
-            FetchRows.Fetched fetched = failed.isEmpty() ? workers.tryRun(task, line.worker()).orElse(null) : null;
+            FetchRows task = new FetchRows(
+                    line.columns(), some.stream().map(Piece::forWorker).toList());
+            FetchRows.Fetched fetched =
+                    failed.isEmpty() ? workers.tryRun(task, line.worker()).orElse(null) : null;
             if (fetched == null) {
                 some.forEach(piece -> failed.add(piece.want().file().id()));
                 continue;
@@ -85,7 +90,10 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
     }
 
     private static long pagesOf(Want want) {
-        return Arrays.stream(want.positions()).map(position -> position / PAGE_ROWS).distinct().count();
+        return Arrays.stream(want.positions())
+                .map(position -> position / PAGE_ROWS)
+                .distinct()
+                .count();
     }
 
     private static List<Piece> piecesOf(Want want) {

@@ -21,12 +21,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -38,8 +37,10 @@ public final class TableReader {
     /** A read of more rows than this has the tail settled first, and then needs no key of theirs. */
     private static final int MOST_KEYS_FETCHED = 128;
 
-    private record Question(IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns) {}
+    private record Question(
+            IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns, LongPredicate files) {}
 
+    private final NodeContext context;
     private final Readers readers;
 
     private final TableSource source;
@@ -50,6 +51,7 @@ public final class TableReader {
     private final long mostTailKeys;
 
     public TableReader(NodeContext context, TableSource source) {
+        this.context = context;
         this.readers = Readers.of(context);
 
         this.source = source;
@@ -130,6 +132,14 @@ public final class TableReader {
         }
     }
 
+    public NodeContext context() {
+        return context;
+    }
+
+    public TableSource source() {
+        return source;
+    }
+
     public Answer scan(ReadOptions options) {
         TableState state = source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
@@ -148,13 +158,24 @@ public final class TableReader {
 
     /** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        return lookup(indexName, condition, _ -> true, options);
+    }
+
+    /** Only the rows of some files, by their ids. */
+    public Answer lookup(Probe probe, LongPredicate files, ReadOptions options) {
+        return lookup(probe.index().name(), probe::conditionOn, files, options);
+    }
+
+    private Answer lookup(
+            String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
         warmth.noteLookup();
         KeptFetches fetches = new KeptFetches(readers);
         return new HeadStart(
                         source,
-                        state -> answer(state, question(state, indexName, condition, options), options, fetches))
-                .answer(known ->
-                        question(known, indexName, condition, options).ranges().oneKey());
+                        state -> answer(state, question(state, indexName, condition, files, options), options, fetches))
+                .answer(known -> question(known, indexName, condition, files, options)
+                        .ranges()
+                        .oneKey());
     }
 
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
@@ -187,18 +208,6 @@ public final class TableReader {
         }
     }
 
-    /** The files at an instant that hold a live match, in id order. */
-    public List<DataFile> filesWithMatches(String indexName, Function<List<Column>, Condition> condition, long at) {
-        Set<Long> ids = new TreeSet<>();
-        try (Answer answer =
-                lookup(indexName, condition, ReadOptions.LATEST.withAt(at).withAddresses())) {
-            answer.forEachRemaining(address -> ids.add((Long) address[0]));
-        }
-        TableState state = source.fresh();
-        state.checkReadable(at);
-        return ids.stream().map(id -> Objects.requireNonNull(state.file(id))).toList();
-    }
-
     /** By file id, the positions that are dead at an instant. The files must be in the table then. */
     public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
         TableState state = source.fresh();
@@ -221,7 +230,11 @@ public final class TableReader {
     }
 
     private static Question question(
-            TableState state, String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+            TableState state,
+            String indexName,
+            Function<List<Column>, Condition> condition,
+            LongPredicate files,
+            ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
         List<Column> columns = columns(state.schema(), options);
@@ -235,7 +248,7 @@ public final class TableReader {
                         && CoveredRows.possible(index, state.schema(), columns));
         PageToken start =
                 start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
-        return new Question(index, ranges, start, columns);
+        return new Question(index, ranges, start, columns, files);
     }
 
     private Iterator<Row> rows(
@@ -253,8 +266,14 @@ public final class TableReader {
                 && finder(view, question, new ReadTrace(false)).findsMoreThan(MOST_KEYS_FETCHED, after)) {
             view = views.at(views.settled(state, view.instant(), false), view.instant());
         }
-        RowFetcher fetcher = new RowFetcher(view, fetches, index, question.ranges(), question.columns(), trace);
-        return Lookup.rows(view, finder(view, question, trace), fetcher, trace, after, limit);
+        return Lookup.rows(
+                view, finder(view, question, trace), fetcher(view, question, fetches, trace), trace, after, limit);
+    }
+
+    private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadTrace trace) {
+        SpreadFetch spread = new SpreadFetch(
+                readers.scheduler(), source.readWorkers(), context.settings().spreadPages());
+        return new RowFetcher(view, fetches, spread, question.index(), question.ranges(), question.columns(), trace);
     }
 
     private Iterator<Row> inIndexOrder(
@@ -265,11 +284,10 @@ public final class TableReader {
             trace.note(() -> "The index has all the columns, so no row is fetched");
         }
         OrderedLookup lookup = new OrderedLookup(
-                new EntryFinder(view, index, question.ranges(), trace),
+                new EntryFinder(view, index, question.ranges(), question.files(), trace),
                 covered
                         ? new CoveredRows(view, index.spec(), question.columns())::of
-                        : OrderedLookup.fetchedBy(new RowFetcher(
-                                view, fetches, index.spec(), question.ranges(), question.columns(), trace)),
+                        : OrderedLookup.fetchedBy(fetcher(view, question, fetches, trace)),
                 covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
                 trace,
                 after,
@@ -279,7 +297,7 @@ public final class TableReader {
 
     private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
         return new CandidateFinder(
-                view, ready(view.state().index(question.index().id())), question.ranges(), trace);
+                view, ready(view.state().index(question.index().id())), question.ranges(), question.files(), trace);
     }
 
     private TableView wholeFiles(TableState state, long instant) {

@@ -45,6 +45,10 @@ public interface TableSource {
         return null;
     }
 
+    default ReadWorkers readWorkers() {
+        return ReadWorkers.NONE;
+    }
+
     /** Does long work on a fresh state, and keeps cleanup away from what that state names, where it can. */
     default <T> T whilePinned(Function<TableState, T> work) {
         return work.apply(fresh());

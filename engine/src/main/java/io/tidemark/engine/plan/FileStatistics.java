@@ -1,10 +1,10 @@
 package io.tidemark.engine.plan;
 
-import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
@@ -47,8 +47,8 @@ public final class FileStatistics {
     private final long blockFiles;
 
     public FileStatistics(TableReader reader, TableState state) {
-this.context = reader.context();
-this.source = reader.source();
+        this.context = reader.context();
+        this.source = reader.source();
         this.state = state;
         this.blockFiles = context.settings().boundsFiles();
     }
@@ -87,7 +87,8 @@ this.source = reader.source();
 
     private Map<Long, KeyRange> boundsOf(long block, int column) {
         long end = (block + 1) * blockFiles;
-        List<DataFile> files = List.copyOf(state.files().byId().subMap(block * blockFiles, end).values());
+        List<DataFile> files =
+                List.copyOf(state.files().byId().subMap(block * blockFiles, end).values());
         if (state.files().nextId() < end) {
             return only(column, ofNewest(files, block));
         }
@@ -108,7 +109,8 @@ this.source = reader.source();
                 bounds.put(file.id(), known);
             }
         }
-        List<DataFile> missing = files.stream().filter(file -> !bounds.containsKey(file.id())).toList();
+        List<DataFile> missing =
+                files.stream().filter(file -> !bounds.containsKey(file.id())).toList();
         bounds.putAll(read(missing, block));
         for (DataFile file : missing) {
             if (bounds.get(file.id()) instanceof Map<Integer, KeyRange> found) {

@@ -30,10 +30,13 @@ final class MatchingRows {
         Set<Long> seen = new HashSet<>();
         for (Matches matches : cover) {
             Map<Column, Object> known = fixedBy(matches.probe(), request.columns());
-            List<Column> fetched = request.columns().stream().filter(column -> !known.containsKey(column)).toList();
+            List<Column> fetched = request.columns().stream()
+                    .filter(column -> !known.containsKey(column))
+                    .toList();
             int[] places = fetched.stream().mapToInt(request.columns()::indexOf).toArray();
             Object[] blank = request.columns().stream().map(known::get).toArray();
-            try (Answer answer = request.selection().lookUp(request.reader(), matches, optionsFor(request.at(), fetched))) {
+            try (Answer answer =
+                    request.selection().lookUp(request.reader(), matches, optionsFor(request.at(), fetched))) {
                 if (!fetched.isEmpty() && !answer.columns().equals(fetched)) {
                     throw ErrorCode.REFUSED.error("The table's columns have changed");
                 }
@@ -53,6 +56,7 @@ final class MatchingRows {
     /** Only its key can tell whether unsettled commits have killed a row, and keys are often the largest column. */
     private static void spareTheKeys(RowFiles.Request request) {
         if (request.selection().rows() > Selection.FEW_ROWS
+                && !request.covered()
                 && !request.columns().containsAll(request.state().schema().keyColumns())
                 && request.state().tail().unsettledBy(request.at())) {
             request.reader().source().settle(request.at(), false);

@@ -28,9 +28,10 @@ public final class PlanObjects {
 
     /** For all the files in a range of ids. Their locations tell them from those of a table that was restored from a backup. */
     static String bounds(TableState state, List<DataFile> files) {
-        int identity = files.stream().map(file -> file.source().location()).toList().hashCode();
-        return state.paths().plans() + "bounds-" + files.getFirst().id() + "-" + files.getLast().id() + "-"
-                + files.size() + "-" + Integer.toHexString(identity);
+        int identity =
+                files.stream().map(file -> file.source().location()).toList().hashCode();
+        return state.paths().plans() + "bounds-" + files.getFirst().id() + "-"
+                + files.getLast().id() + "-" + files.size() + "-" + Integer.toHexString(identity);
     }
 
     /** Whether it has values from an instant or a file that has expired. That never ceases to be so. */
@@ -45,7 +46,10 @@ public final class PlanObjects {
         }
         long last = Long.parseLong(bounds.group(2));
         return last < state.files().nextId()
-                && state.files().byId().subMap(Long.parseLong(bounds.group(1)), last + 1).size()
+                && state.files()
+                                .byId()
+                                .subMap(Long.parseLong(bounds.group(1)), last + 1)
+                                .size()
                         < Integer.parseInt(bounds.group(3));
     }
 

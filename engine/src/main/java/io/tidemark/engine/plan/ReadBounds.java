@@ -1,8 +1,8 @@
 package io.tidemark.engine.plan;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
@@ -19,13 +19,17 @@ public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) i
     @Override
     public Bounds run(NodeContext node) {
         Map<Long, Map<Integer, KeyRange>> bounds = new TreeMap<>();
-        new Fanout(node.scheduler(), node.store())
-                .map(List.copyOf(files.entrySet()), file -> read(node, file.getKey(), file.getValue()))
+        node.scheduler()
+                .map(
+                        List.copyOf(files.entrySet()),
+                        ReadWorkers.parallelism(node.store()),
+                        file -> read(node, file.getKey(), file.getValue()))
                 .forEach(bounds::putAll);
         return new Bounds(bounds);
     }
 
     private Map<Long, Map<Integer, KeyRange>> read(NodeContext node, long id, ParquetSource file) {
+        node.scheduler().betweenSteps();
         try {
             return Map.of(id, node.parquet().bounds(file, columns));
         } catch (TidemarkException unreadable) {

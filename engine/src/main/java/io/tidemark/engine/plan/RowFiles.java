@@ -1,33 +1,28 @@
 package io.tidemark.engine.plan;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.timeline.state.FileSet;
-import io.tidemark.engine.lookup.MatchFinder;
-import io.tidemark.engine.lookup.Matches;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
-import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,12 +42,20 @@ public final class RowFiles {
     private static final int HEAP_PER_BYTE = 2;
 
     /** A search gets through this many entries in a few milliseconds. */
-private static final int SPARE_ENTRIES = 1 << 16;
+    private static final int SPARE_ENTRIES = 1 << 16;
 
-private static final int PARALLEL_WRITES = 32;
+    /** An index gives this many rows in the time that it takes to fetch one. */
+    private static final int COVERED_ROWS_PER_FETCH = 16;
+
+    private static final int PARALLEL_WRITES = 32;
 
     /** What is asked of a table at one instant. */
-    public record Request(TableReader reader, TableState state, long at, Selection selection, List<Column> columns) {}
+    public record Request(TableReader reader, TableState state, long at, Selection selection, List<Column> columns) {
+        boolean covered() {
+            return selection.cheapest().orElseThrow().stream()
+                    .allMatch(matches -> matches.probe().covers(state.schema(), columns));
+        }
+    }
 
     private final NodeContext context;
 
@@ -84,9 +87,11 @@ private static final int PARALLEL_WRITES = 32;
     }
 
     /** How far a search of an index should go among these files, or among all. Rows beyond that would not be copied. */
-    public static MatchFinder.Limits limitsFor(NodeContext context, TableState state, @Nullable Selection among) {
+    public static MatchFinder.Limits limitsFor(
+            NodeContext context, TableState state, Probe probe, @Nullable Selection among) {
         FileSet.Totals totals = among == null ? state.files().live() : totalsOf(state, among);
-        long counted = Math.clamp(affordableRows(context, totals), Selection.FEW_ROWS, MOST_ROWS);
+        long counted = Math.clamp(
+                affordableRows(context, totals, probe.index().spec().covering()), Selection.FEW_ROWS, MOST_ROWS);
         return new MatchFinder.Limits(counted, 2 * counted + SPARE_ENTRIES);
     }
 
@@ -96,14 +101,18 @@ private static final int PARALLEL_WRITES = 32;
             return false;
         }
         FileSet.Totals totals = totalsOf(request.state(), request.selection());
-        double share = (double) request.columns().size() / request.state().schema().columns().size();
-        return rows + FIXED_ROWS <= affordableRows(context, totals)
-                && HEAP_PER_BYTE * share * rows * totals.bytes() / totals.rows() <= context.cache().budgetBytes();
+        double share = (double) request.columns().size()
+                / request.state().schema().columns().size();
+        return rows + FIXED_ROWS <= affordableRows(context, totals, request.covered())
+                && HEAP_PER_BYTE * share * rows * totals.bytes() / totals.rows()
+                        <= context.cache().budgetBytes();
     }
 
     /** How many rows can be fetched for the cost of scanning these files. */
-    private static long affordableRows(NodeContext context, FileSet.Totals totals) {
-        return Math.max(totals.rows(), totals.bytes() / BYTES_PER_ROW) / context.settings().planRowsPerMatch();
+    private static long affordableRows(NodeContext context, FileSet.Totals totals, boolean covered) {
+        return (covered ? COVERED_ROWS_PER_FETCH : 1)
+                * Math.max(totals.rows(), totals.bytes() / BYTES_PER_ROW)
+                / context.settings().planRowsPerMatch();
     }
 
     private static FileSet.Totals totalsOf(TableState state, Selection selection) {
@@ -144,9 +153,12 @@ private static final int PARALLEL_WRITES = 32;
                                 context.scheduler().uniqueName()),
                         rows))
                 .toList();
-        List<ParquetSource> files =
-                context.scheduler().map(named, PARALLEL_WRITES, file -> put(file.getKey(), request.columns(), file.getValue()));
-        if (!PlanObjects.keepIfCurrent(context, request.reader().source(), named.stream().map(Map.Entry::getKey).toList())) {
+        List<ParquetSource> files = context.scheduler()
+                .map(named, PARALLEL_WRITES, file -> put(file.getKey(), request.columns(), file.getValue()));
+        if (!PlanObjects.keepIfCurrent(
+                context,
+                request.reader().source(),
+                named.stream().map(Map.Entry::getKey).toList())) {
             throw ErrorCode.EXPIRED.error("Instant " + request.at() + " has expired");
         }
         Map<G, ParquetSource> written = new LinkedHashMap<>();

@@ -42,7 +42,8 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
         both.addAll(other.files);
         return new Selection(
                 both,
-                cheapest().flatMap(left -> other.cheapest().map(right -> joined(left, right))).stream().toList());
+                cheapest().flatMap(left -> other.cheapest().map(right -> joined(left, right))).stream()
+                        .toList());
     }
 
     /** About how many rows the cheapest lookups would fetch. */
@@ -57,7 +58,8 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
         }
         Set<Long> live = new TreeSet<>();
         for (Matches matches : cheapest().orElseThrow()) {
-            try (Answer answer = lookUp(reader, matches, ReadOptions.LATEST.withAt(at).withAddresses())) {
+            try (Answer answer =
+                    lookUp(reader, matches, ReadOptions.LATEST.withAt(at).withAddresses())) {
                 answer.forEachRemaining(_ -> live.add(answer.lastFileId()));
             } catch (TidemarkException e) {
                 // The index was dropped meanwhile. The plan is right without it.
@@ -75,7 +77,8 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
     }
 
     Answer lookUp(TableReader reader, Matches matches, ReadOptions options) {
-        return reader.lookup(matches.probe(), id -> files.contains(id) && matches.entries().containsKey(id), options);
+        return reader.lookup(
+                matches.probe(), id -> files.contains(id) && matches.entries().containsKey(id), options);
     }
 
     private long rowsOf(List<Matches> cover) {

@@ -15,6 +15,8 @@ import io.tidemark.engine.compaction.CompactFiles;
 import io.tidemark.engine.folding.FoldDeaths;
 import io.tidemark.engine.folding.MergeDeaths;
 import io.tidemark.engine.follow.SourceTask;
+import io.tidemark.engine.lookup.FetchRows;
+import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.settling.DealKeys;
 import io.tidemark.engine.settling.SettleRange;
@@ -40,6 +42,8 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
+    @JsonSubTypes.Type(FetchRows.class),
+    @JsonSubTypes.Type(ReadBounds.class),
     @JsonSubTypes.Type(DeleteObjects.class)
 })
 public interface Task<R> {

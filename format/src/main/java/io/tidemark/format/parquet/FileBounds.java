@@ -53,12 +53,13 @@ final class FileBounds {
     }
 
     private static @Nullable KeyRange rangeOf(FileMetaData metadata, Leaf leaf, Column column) {
-        
+
         byte[] least = null;
         byte[] greatest = null;
         for (RowGroup group : metadata.getRow_groups()) {
-            ColumnMetaData chunk =
-                    group.getNum_rows() == 0 ? null : group.getColumns().get(leaf.index()).getMeta_data();
+            ColumnMetaData chunk = group.getNum_rows() == 0
+                    ? null
+                    : group.getColumns().get(leaf.index()).getMeta_data();
             Statistics statistics = chunk == null ? null : chunk.getStatistics();
             if (chunk == null || (statistics != null && statistics.getNull_count() == chunk.getNum_values())) {
                 continue;
@@ -81,8 +82,8 @@ final class FileBounds {
             return null;
         }
         Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, column.type()));
-try {
-return new KeyEncoder(List.of(column)).encode(new Object[] {conversion.value(bound, 0, bound.length)});
+        try {
+            return new KeyEncoder(List.of(column)).encode(new Object[] {conversion.value(bound, 0, bound.length)});
         } catch (RuntimeException outsideTheType) {
             return null;
         }

@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.read;
 
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
@@ -28,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the files that can hold a filter's rows, by the values in paths, then by statistics, then through the ready indexes. */
 final class FileSelector {
-    
+
     private final CatalogTable table;
     private final long at;
     private final boolean caseSensitive;
 
     FileSelector(CatalogTable table, long at, boolean caseSensitive) {
-        
+
         this.table = table;
         this.at = at;
         this.caseSensitive = caseSensitive;
@@ -107,7 +106,7 @@ final class FileSelector {
                                 at,
                                 probe,
                                 id -> among == null || among.files().contains(id),
-                                RowFiles.limitsFor(table.reader().context(), table.state(), among))));
+                                RowFiles.limitsFor(table.reader().context(), table.state(), probe, among))));
     }
 
     /** A followed table's manifests have statistics already, and an equality on an index needs none. */
@@ -157,7 +156,8 @@ final class FileSelector {
     private Stream<DataFile> filesOf(@Nullable Selection selection) {
         return selection == null
                 ? table.state().filesAt(at)
-                : selection.files().stream().map(id -> Objects.requireNonNull(table.state().file(id)));
+                : selection.files().stream()
+                        .map(id -> Objects.requireNonNull(table.state().file(id)));
     }
 
     private static Selection both(@Nullable Selection first, Selection second) {

@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.read;
 
-import org.apache.iceberg.DataFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -9,14 +8,9 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.follow.IcebergSources;
-import io.tidemark.iceberg.metadata.IcebergSchemas;
-import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,11 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.SnapshotRef;
@@ -45,7 +37,6 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +104,9 @@ public final class FollowedTable {
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
-        ObjectNode reply = Json.object().put("status", "completed").put("plan-id", planning.context().scheduler().uniqueName());
+        ObjectNode reply = Json.object()
+                .put("status", "completed")
+                .put("plan-id", planning.context().scheduler().uniqueName());
         reply.putArray("file-scan-tasks");
         ObjectNode pinned = request.isObject() ? request.deepCopy() : Json.object();
         if (!request.hasNonNull("snapshot-id")) {
@@ -147,7 +140,9 @@ public final class FollowedTable {
         List<Planned> tasks = tasks(token, planning, path -> Math.floorMod(path.hashCode(), shares) == share);
         // Each task and each token repeats the filter.
         int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
-        if (tasks.size() <= most || shares > Integer.MAX_VALUE || tasks.getFirst().copied()) {
+        if (tasks.size() <= most
+                || shares > Integer.MAX_VALUE
+                || tasks.getFirst().copied()) {
             return page(tasks, token, dialect);
         }
         int parts = Math.min(most, tasks.size() / most + 2);
@@ -198,7 +193,11 @@ public final class FollowedTable {
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
         IndexedSnapshot indexed = IndexedSnapshot.of(
-                        planning, sources, server, state, new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter))
+                        planning,
+                        sources,
+                        server,
+                        state,
+                        new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter))
                 .orElse(null);
         Predicate<FileScanTask> mayMatch =
                 task -> inShare.test(task.file().location()) && (indexed == null || indexed.mayMatch(task));
@@ -207,11 +206,16 @@ public final class FollowedTable {
             indexed.keepOnly(tasks);
             if (request.path("shares").asLong() == 1
                     && indexed.copyRows(metadata, tasks).orElse(null) instanceof List<DataFile> copies) {
-                return copies.stream().map(copy -> new Planned(copy, List.of(), true)).toList();
+                return copies.stream()
+                        .map(copy -> new Planned(copy, List.of(), true))
+                        .toList();
             }
             indexed.dropDeadMatches();
         }
-        return tasks.stream().filter(mayMatch).map(task -> new Planned(task.file(), task.deletes(), false)).toList();
+        return tasks.stream()
+                .filter(mayMatch)
+                .map(task -> new Planned(task.file(), task.deletes(), false))
+                .toList();
     }
 
     private static List<FileScanTask> ofSource(
@@ -223,9 +227,7 @@ public final class FollowedTable {
             }
             List<FileScanTask> tasks = new ArrayList<>();
             try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
-                CloseableIterable.filter(
-                                planned, mayMatch)
-                        .forEach(tasks::add);
+                CloseableIterable.filter(planned, mayMatch).forEach(tasks::add);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

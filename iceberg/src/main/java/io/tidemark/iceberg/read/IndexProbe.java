@@ -66,7 +66,9 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
         IndexSpec index = new IndexSpec(0, Layout.SORTED, List.of(condition.column()));
         KeyEncoder encoder = new KeyEncoder(index.columns());
         return condition instanceof ColumnFilter.OneOf oneOf
-                ? oneOf.values().stream().map(one -> KeyRange.exactly(encoder.encode(new Object[] {one}))).toList()
+                ? oneOf.values().stream()
+                        .map(one -> KeyRange.exactly(encoder.encode(new Object[] {one})))
+                        .toList()
                 : List.of(rangeOf(encoder, index, new Object[0], condition));
     }
 

@@ -73,9 +73,13 @@ final class IndexedSnapshot {
             }
             now.checkReadable(at);
             CatalogTable table = new CatalogTable(
-                    now, server.reader(state), new IcebergView(indexedAs(query.names(), now), Map.of()), now.snapshots());
+                    now,
+                    server.reader(state),
+                    new IcebergView(indexedAs(query.names(), now), Map.of()),
+                    now.snapshots());
             IndexedSnapshot indexed = new IndexedSnapshot(planning, sources, table, at, query);
-            return Optional.ofNullable(indexed.selector().select(query.filter(), null)).map(indexed::narrowTo);
+            return Optional.ofNullable(indexed.selector().select(query.filter(), null))
+                    .map(indexed::narrowTo);
         } catch (TidemarkException unusable) {
             return Optional.empty();
         }
@@ -91,7 +95,8 @@ final class IndexedSnapshot {
         Selection left = Selection.ofFiles(selection.files().stream()
                 .filter(id -> planned.contains(locationOf(id)))
                 .collect(Collectors.toCollection(TreeSet::new)));
-        boolean again = selection.rows() > RowFiles.MOST_ROWS && left.files().size() < selection.files().size();
+        boolean again = selection.rows() > RowFiles.MOST_ROWS
+                && left.files().size() < selection.files().size();
         narrowTo(selection.and(left));
         try {
             if (again) {
@@ -116,13 +121,19 @@ final class IndexedSnapshot {
      */
     Optional<List<DataFile>> copyRows(TableMetadata metadata, List<FileScanTask> tasks) {
         RowFiles rowFiles = planning.rowFiles();
-        if (rowFiles == null || isLocal(metadata.location()) != isLocal(pathOf(table.state().paths().plans()))) {
+        if (rowFiles == null
+                || isLocal(metadata.location())
+                        != isLocal(pathOf(table.state().paths().plans()))) {
             return Optional.empty();
         }
         Map<String, DataFile> files = new HashMap<>();
         tasks.forEach(task -> files.put(locationOf(task), task.file()));
         Map<Long, Partition> partitions = new HashMap<>();
-        return NeededColumns.of(query.request(), query.filter(), schemasSinceSnapshot(metadata), table.state().schema())
+        return NeededColumns.of(
+                        query.request(),
+                        query.filter(),
+                        schemasSinceSnapshot(metadata),
+                        table.state().schema())
                 .flatMap(columns -> rowFiles.write(
                         new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
                         id -> partitions.computeIfAbsent(
@@ -134,7 +145,8 @@ final class IndexedSnapshot {
 
     /** A request does not say when its client loaded the table. */
     private List<org.apache.iceberg.Schema> schemasSinceSnapshot(TableMetadata metadata) {
-        int first = Objects.requireNonNullElse(metadata.snapshot(query.snapshotId()).schemaId(), 0);
+        int first =
+                Objects.requireNonNullElse(metadata.snapshot(query.snapshotId()).schemaId(), 0);
         return metadata.schemas().stream()
                 .filter(schema -> schema.schemaId() >= first || schema.schemaId() == metadata.currentSchemaId())
                 .toList();
@@ -143,7 +155,8 @@ final class IndexedSnapshot {
     private static Partition partitionOf(TableMetadata metadata, DataFile file) {
         return new Partition(
                 file.specId(),
-                StructLikeWrapper.forType(metadata.spec(file.specId()).partitionType()).set(file.partition()));
+                StructLikeWrapper.forType(metadata.spec(file.specId()).partitionType())
+                        .set(file.partition()));
     }
 
     private DataFile describe(PartitionSpec spec, Partition partition, ParquetSource file) {
@@ -157,7 +170,7 @@ final class IndexedSnapshot {
     }
 
     private FileSelector selector() {
-        return new FileSelector( table, at, new PlanRequest(query.request()).caseSensitive());
+        return new FileSelector(table, at, new PlanRequest(query.request()).caseSensitive());
     }
 
     private IndexedSnapshot narrowTo(Selection narrower) {

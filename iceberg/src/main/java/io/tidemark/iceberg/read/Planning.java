@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowFiles null if it must be given the table's own files
  */
-public record Planning(NodeContext context, Dialect dialect, @Nullable RowFiles rowFiles) {}
+public record Planning(
+        NodeContext context, Dialect dialect, @Nullable RowFiles rowFiles) {}

@@ -1,27 +1,27 @@
 package io.tidemark.iceberg.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Map;
-import io.tidemark.iceberg.metadata.IcebergPaths;
-import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.engine.plan.Selection;
-import io.tidemark.engine.plan.RowFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Plans scans. A large plan comes in pages whose tokens hold all that is needed, so any server can answer them. */
 public final class ScanPlanner {
@@ -59,8 +59,9 @@ public final class ScanPlanner {
         long at = table.lastInstantOf(snapshot);
         JsonNode residual = dialect.residual(table.iceberg().icebergSchema(), request);
         Selection selection =
-                new FileSelector( table, at, new PlanRequest(request).caseSensitive()).select(filter, null);
-        if (selection != null && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
+                new FileSelector(table, at, new PlanRequest(request).caseSensitive()).select(filter, null);
+        if (selection != null
+                && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
             ObjectNode page = Json.object();
             ArrayNode tasks = page.putArray("file-scan-tasks");
             for (ParquetSource copy : copies) {
@@ -81,7 +82,10 @@ public final class ScanPlanner {
             CatalogTable table, long at, Selection selection, JsonNode request, Expression filter) {
         return Optional.ofNullable(rowFiles)
                 .flatMap(copier -> NeededColumns.of(
-                                request, filter, List.of(table.iceberg().icebergSchema()), table.state().schema())
+                                request,
+                                filter,
+                                List.of(table.iceberg().icebergSchema()),
+                                table.state().schema())
                         .map(columns -> new RowFiles.Request(table.reader(), table.state(), at, selection, columns))
                         .flatMap(wanted -> copier.write(wanted, _ -> true)))
                 .map(written -> List.copyOf(written.values()))

@@ -1,7 +1,5 @@
 package io.tidemark.iceberg.rest;
 
-import io.tidemark.iceberg.read.Planning;
-import io.tidemark.engine.plan.RowFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,10 +9,12 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.Vacancy;
+import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.FollowedTable;
+import io.tidemark.iceberg.read.Planning;
 import io.tidemark.iceberg.read.ScanPlanner;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;

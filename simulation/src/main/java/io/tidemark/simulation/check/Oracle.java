@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Schema;
@@ -187,7 +188,17 @@ public final class Oracle implements StoreWatcher {
                 .map(ObjectInfo::location)
                 .filter(location -> !neededAt(state().instant()).contains(location))
                 .filter(location -> !location.startsWith(state().paths().released()))
+                .filter(location -> !isStatisticsOfItsFiles(location))
                 .toList();
+    }
+
+    private boolean isStatisticsOfItsFiles(String location) {
+        return location.startsWith(state().paths().plans() + "bounds-")
+                && state().files()
+                        .byId()
+                        .keySet()
+                        .containsAll(FileStatistics.decode(objects.get(location), location)
+                                .keySet());
     }
 
     @Override

@@ -232,6 +232,7 @@ final class Mutations {
                     CLEANUP,
                     NEIGHBOURS,
                     FollowMutations.ALL,
+                    PlanMutations.ALL,
                     EntryMutations.ALL,
                     GrowthMutations.ALL)
             .flatMap(List::stream)

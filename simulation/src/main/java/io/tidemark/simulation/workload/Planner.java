@@ -49,7 +49,8 @@ final class Planner {
 
     void step() {
         TableState state = client.table();
-        List<Index> ready = state.indexes().values().stream().filter(Index::ready).toList();
+        List<Index> ready =
+                state.indexes().values().stream().filter(Index::ready).toList();
         if (ready.isEmpty()) {
             return;
         }
@@ -58,13 +59,15 @@ final class Planner {
         Question question = Question.random(dice, client.oracle().model(), state.schema(), index);
         try {
             List<List<@Nullable Object>> rows = client.ask(
-                    "plan", (server, _) -> rowsOfPlan(server.reader(state), state, at, new Probe(index, question.condition())));
+                    "plan",
+                    (server, _) -> rowsOfPlan(server.reader(state), state, at, new Probe(index, question.condition())));
             client.oracle().model().check("a plan for " + question, at, question::matches, rows);
         } catch (TidemarkException e) {
             boolean expired = (e.code() == ErrorCode.EXPIRED || e instanceof MissingObjectException)
                     && at < client.oracle().state().horizon();
             boolean dropped = !client.oracle().state().indexes().containsKey(index.id())
-                    && Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_READY, ErrorCode.INVALID).contains(e.code());
+                    && Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_READY, ErrorCode.INVALID)
+                            .contains(e.code());
             if (!expired && !dropped && !client.oracle().explains(e)) {
                 throw e;
             }
@@ -89,7 +92,8 @@ final class Planner {
         }
         world.reach(RarePath.PLAN_OF_ROWS);
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        copies.forEach(copy -> context.parquet().open(copy).rows(columns).forEachRemaining(row -> rows.add(Cells.row(row))));
+        copies.forEach(
+                copy -> context.parquet().open(copy).rows(columns).forEachRemaining(row -> rows.add(Cells.row(row))));
         return rows;
     }
 

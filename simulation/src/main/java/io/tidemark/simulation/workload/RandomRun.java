@@ -61,6 +61,9 @@ public final class RandomRun {
         values.put("tail_heap_keys", dice.among("60", "100000", "100000"));
         values.put("file_rows", dice.among("24", "80", "1000"));
         values.put("open_tables", dice.among("1", "8", "8"));
+        values.put("plan_rows_per_match", "1");
+        values.put("bounds_files", dice.among("2", "8"));
+        values.put("spread_pages", dice.among("1", "4", "64"));
         values.put("idle_millis", "100");
         return Settings.DEFAULT.with(values);
     }
@@ -85,6 +88,8 @@ public final class RandomRun {
             Client operator = user("operator-" + i);
             repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
         }
+        Client engine = user("engine");
+        repeat(engine, Duration.ofMillis(1500), new Planner(cluster, engine)::step);
         if (dice.chance(0.95)) {
             nemesis.begin();
             repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);

@@ -13,6 +13,7 @@ import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
@@ -57,6 +58,7 @@ final class HostedTable implements TableSource {
     private volatile boolean released;
     private final TableReader reader;
     private final SourceView source;
+    private final ReadWorkers readWorkers;
     private final AtomicBoolean started = new AtomicBoolean();
 
     HostedTable(Host host, HostedTables tables, String id) {
@@ -71,6 +73,7 @@ final class HostedTable implements TableSource {
         this.watch = new TableWatch(host, tables, timeline, succession, summons);
         this.closing = new Closing(host, this);
         this.source = new SourceView(this, scheduler);
+        this.readWorkers = new BoardReadWorkers(scheduler, host.board(), id);
         this.reader = new TableReader(host.node(), this);
     }
 
@@ -194,6 +197,11 @@ final class HostedTable implements TableSource {
     @Override
     public @Nullable Surveyors surveyors(TableState state) {
         return BoardSurveyors.ifWorthwhile(host.node(), host.board(), host.lifetime(), state);
+    }
+
+    @Override
+    public ReadWorkers readWorkers() {
+        return readWorkers;
     }
 
     @Override
