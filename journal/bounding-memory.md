@@ -50,3 +50,21 @@ about 2 MiB of copies in its tasks and as much in its tokens.
 | Cut off whoever is stalled when memory is wanted | A reader at 1 MB/s blocks for over a second at a time, so any second scan would end the first. |
 | Drop the answer, and resume it from its page token | A scan decodes its file again from the start, and a row group of Parquet output cannot be dropped. |
 | Move the claim to a pool of its own, and cut off the slowest only when that is full | Chosen. It costs an eighth of the heap. |
+
+## The shares
+
+Work draws on shares of the heap. A request whose need does not fit within half a second gets 503, and an answer that has
+already begun waits its turn. Small parts, small commits and point lookups draw on none.
+
+| Share | For |
+| --- | --- |
+| A quarter | What uploads decode to: pages, rows, keys and index entries. A large upload is stored as up to 256 files, each written in a twentieth of the heap or 256 MiB. One whose pages or rows alone need more than the share gets 413. |
+| An eighth | Counts, and lookups of more than 16 values or of a range |
+| An eighth | Scans and large answers |
+| A sixteenth | Other large bodies |
+| An eighth | Requests that wait for their clients, and whose memory others want |
+
+If that last share is full, or a kind of request has no place left, the server cuts off the client that has stalled longest.
+It must have moved less than 256 KiB in a second. A read also ends when its client closes the connection.
+
+Calls between nodes have limits of their own: 512 MiB each, and 2,048 at once.

@@ -75,3 +75,56 @@ could hide a wrong answer. `6cf83c1` lists wrong answers apart, and since `2f87d
 | Whether workers really read from each other | Larger tables; or small tasks, and a look at the workers' totals | Small tasks. Large tables would make every scan, and so the record, large. In 200 s with only workers harmed, each of four read 129 to 201 KB from its peers, and 26 of 51 finished builds had had a worker killed, frozen or cut off after their first piece. |
 | Recording the Java client | A second recorder in Java; or the client behind the HTTP API's routes | The routes. The same writer and the same judge then serve both, with all their repeats and races. |
 | How many faults at once | Two or three | Two. With three, on a busy machine, 73% of all calls got no reply or 503, and a cluster that is down gives no answers to judge. |
+
+## What a run does
+
+Three tables have a key, a composite key and no key, retentions of 8, 90 and 5 s, and a few thousand rows each. The nodes'
+settings are so small that these go through many tasks, segments, merges, rounds of settling and trimmed logs, and that workers
+read pieces from each other. The figure `bytes_from_peers` shows the last for each worker. The tables begin with a first import that
+repeats some keys, in `string` and `long` columns. They gain a `double`, a `date`, a `boolean` and an `int`, which are then written and indexed too.
+One postcode in a hundred is so long that its writer sorts the part's entries, so both [kinds of shard](../docs/run-format.md) occur.
+
+| Client | Does |
+| --- | --- |
+| A writer for each server | Upserts, deletes, commits of several parts, and registered files. It holds parts back for up to 25 s, races a commit through two servers, and repeats unknown commits, also with new uploads. It sends old ids with other rows, and old parts under new ids. |
+| A Java writer | The same, through the Java client, whose parts go straight to the store. `bin/check-history java-writer` runs it behind the API's routes, so its calls are recorded as a server's are. `commits_by_java` counts them. |
+| Two readers for each server | Scans and every kind of lookup, at the latest instant, at old ones, by `at_time` and around the horizon; as JSON, JSON Lines, counts, addresses, and pages from several servers. Some lookups are repeated on another server, for one column. They also read the timeline, on which all servers must agree. |
+| A builder | Builds both layouts, waits for them with and without `wait_ms`, throttles them and raises the limit step by step, aborts, verifies and drops them, and uses their names again for other columns. For half of them it sends [`Tidemark-Seen`](http.md#repeating-a-request). |
+| A second builder, on one table | Creates an index and drops it at once, so that a delayed copy of either request lands too late |
+| A janitor | Adds the columns. Compacts, cleans and purges, beside the background rounds. |
+| A recycler | Makes, fills, widens, reads and drops a further table under one name, and checks at the end that it stayed away |
+| A stock Iceberg writer, with a builder and a reader for each server | Upserts, deletes by position, rewrites, rolls back and expires a table in a JDBC catalog, which the cluster [follows](../docs/following.md). Each read must have the rows of the snapshot that it names, and be as new as the source was. The source lies in a folder, which the store's faults spare. |
+
+After the faults, every commit is repeated until it has an outcome, every build must end, and every server must give the right
+rows, from the indexes alone. One index is built beside a compaction, which must give it no debt. The cluster has three minutes for that.
+With `--lull 130` another stands half built for that many seconds, in which the workers drop its pieces.
+
+Most last 1 to 5 s and some up to 28 s. Two may overlap. A fault on one node usually hits a table's sequencer, unless its name ends in `-worker`.
+
+| `--fault` | Effect | Needs |
+| --- | --- | --- |
+| `kill`, `kill-old-disk`, `kill-empty-disk`, `kill-worker`, `kill-workers`, `kill-all`, `terminate` | SIGKILL or SIGTERM, and a restart | |
+| `freeze`, `freeze-worker` | SIGSTOP | |
+| `cut-from-peers`, `cut-worker` | Other nodes' calls to it hang, and arrive late. Clients still reach a server. | no `--separate` |
+| `cut-from-store`, `store-silent` | One node's or all nodes' store calls hang, and arrive late. | S3 |
+| `cut-off` | `cut-from-peers` and `cut-from-store` at once | S3, no `--separate` |
+| `kill-in-flight` | A node is killed, and its last store calls land afterwards. | S3 |
+| `store-slow`, `store-away`, `store-loses-replies` | Up to 300 ms each way; closed connections; a third of the replies lost | S3 |
+| `partition-one`, `-worker`, `-one-way`, `-halves`, `-from-store`, `-from-everyone` | Packets are lost in silence. | `--separate` |
+| `clock-jump` | The node's wall clock is set up to ten minutes ahead or back, and stays wrong. | `--faketime` with the path of `libfaketimeMT.so.1` (Debian's `libfaketime`) |
+| `power-cut`, `power-cut-all`, `lose-node` | The node falls silent, and its disk loses unsynced writes, or everything. `power-cut-all` also hits a folder store's disk, and its Java writer. | `--separate` |
+
+`--separate` gives each node a network namespace and an ext4 image. The nodes still share a kernel, and a power
+cut keeps whatever the file system had already sent to its device. MinIO's disk is never harmed.
+
+Retention and the timeline's times are judged to within a second, plus the spread of any moved clocks. So a run with
+`clock-jump` says little about them, and all other promises are judged as strictly as ever.
+
+What it cannot see:
+
+- It does not use the Iceberg catalog, TLS, or decimal, timestamp, binary and nested columns. Only `failover` reads through the Java client, or writes parts of over 150 rows. None has over 9,000.
+- Of `addresses` it judges only their number.
+- It does not damage stored objects or fill disks.
+- The order of commits comes from the instants that the cluster gave, checked against real time. A commit that stays unknown
+  may be absent, but must be whole from the first instant that shows any of it.
+- It knows that the index answered only from the reply's statistics. It cannot see whether a run's filter was used.

@@ -8,7 +8,7 @@ takeover. They came from what a takeover every 20 s does to upkeep, and from wha
 
 Each is one run with `--seed 12`, on virtual machines that talk through tunnels: four servers and the benchmark with 8 cores, four workers
 with 4, and MinIOs with 2, one of them for the log. The machines shared their hosts, and the benchmark's own CPU for the same load
-varied twofold between runs. [The promises](../docs/promises.md#failover-at-peak-load) have the latest run, which
+varied twofold between runs. [The promises](runs/promises-0.1.md#failover-at-peak-load) have the latest run, which
 [failed](#one-slow-store).
 
 | Commit | MinIOs beside the log's | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Key lookups: p50, p99 | Verdict |

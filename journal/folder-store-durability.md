@@ -16,7 +16,7 @@ New folders have the same gap: whoever made `log/t/` may have died before syncin
 
 | Option | Cost |
 | --- | --- |
-| Readers always sync the folder | A sync on every get and stat, which waits for the disk whenever the folder has changed. A synced 4 KiB write takes about a hundred times as long as a read ([figures](../docs/stores.md#cost-of-a-call)). |
+| Readers always sync the folder | A sync on every get and stat, which waits for the disk whenever the folder has changed. A synced 4 KiB write takes about a hundred times as long as a read ([figures](runs/components-0.1.md#cost-of-a-call)). |
 | A lock that readers take | A killed writer's lock vanishes and says nothing about the sync. A paused writer blocks everyone. |
 | A second "done" file per object | Twice the files, and a second look-up on each read. |
 | **Read the link count** | One field of a stat that the reader makes anyway. |

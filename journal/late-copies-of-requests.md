@@ -52,3 +52,30 @@ The history check moved clocks, and a takeover by a slower one put later commits
 answered. Stamping each record with at least the last one's time would let one clock that is a year ahead stop cleanup, and
 so erasure, for a year. So an event holds the running maximum, which users see, and how far its own clock was behind, which cleanup subtracts.
 Taking the maximum at read time was not enough: it was lost when the event that had set it expired.
+
+## What a late request meets
+
+A request that its client gave up on may reach a server, or be resumed by a frozen one, long after the client has repeated it
+elsewhere and gone on. A commit has its `request_id` for that. For every other change a server first reads the table or the free name,
+and then checks that the client's connection is still open. The request is bound to what the server read, however long it stalls afterwards.
+
+| A late request finds | It gets |
+| --- | --- |
+| Its connection closed, also for writing only | `unavailable`, and changes nothing |
+| That its index was dropped, or its limit or property changed, since it arrived | `unavailable`, and changes nothing |
+| That its new table's name was taken since it arrived, even by a table that is gone again | `exists` |
+| Another table under the name than when it arrived | It leaves that table alone. |
+| Later commits, for `clean` | Its round, but the horizon does not pass them |
+
+One case looks like a new request to any server: a network or proxy delivers the request late, and its connection's end later
+still or never. The header `Tidemark-Seen: ID:INSTANT` covers that for dropping a table, adding a column, `clean`, and creating,
+limiting, aborting or dropping an index. Read the table before each attempt and send its id and instant, as the Java client and the CLI do.
+
+| A request with the header finds | It gets |
+| --- | --- |
+| Another table under the name | `not_found` |
+| That columns, properties or indexes were altered, or the sequencer changed, after the instant | `unavailable`, and changes nothing |
+| Later commits, for `clean` | Its round, but the horizon stays at or before the instant |
+
+Creating or importing a table, a commit of `files`, and Iceberg's requests take no such header. In that one case a late copy can
+bring back a dropped name, add its files to a new table of the same name, or, from an Iceberg client, drop such a table.

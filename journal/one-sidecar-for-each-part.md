@@ -32,7 +32,7 @@ nothing. Medians of 250, on 32 shared cores at a load of 250 to 300, so only the
 | One thread from the last batch to the put | 18.6 ms | 20.2 ms | 9% |
 
 The first guess was that sorting postcodes was too slow. It takes 0.8 ms, about what ending the Parquet file takes beside
-it. The rest was threads waiting to be woken. [Operations](../docs/performance/operations.md) has the present figure.
+it. The rest was threads waiting to be woken. [Operations](runs/operations-0.1.md) has the present figure.
 
 With 7 writes a second on two cores, the hand-overs cost more again: two indexes added 18%, and 3.5 to 6 ms of a 24 ms write in the ingest
 benchmark, which alone broke the promise on the p99. Each batch of rows was still a task of its own, and each section was finished on a further thread.

@@ -1,7 +1,7 @@
 # Getting to 5,000 lookups a second
 
 Every answer was right from the first run. Speed took these steps, each found by a profile or a failed run.
-[docs/performance/lookups.md](../docs/performance/lookups.md) has the final figures, and
+[the runs of release 0.1](runs/lookups-0.1.md) has the final figures, and
 [cold-lookups.md](cold-lookups.md) the work on distant and small stores.
 
 | Seen | Cause | Change |

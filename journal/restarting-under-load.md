@@ -40,7 +40,7 @@ The sequencer marks its own replies, and does not name itself by URL, because cl
 ## Five full runs
 
 With the benchmark's windows unchanged, two of five full runs kept the promise and three missed it by seconds: see
-[the figures](../docs/performance/scale.md#a-long-build). A run passes if the backlog is gone within about six seconds of the end of the window that is left out, as that is 1% of the commits.
+[the figures](runs/scale-0.1.md#a-long-build). A run passes if the backlog is gone within about six seconds of the end of the window that is left out, as that is 1% of the commits.
 
 The first run passed and the second missed, so I suspected the commits between them. They were not the cause. On the second machine, with a shorter build, the
 longest commit was 12.8 s at 987b63b and 13.4 s at 1e7b4aa. Each process's CPU showed why that machine is slow to recover. No core was idle from the restart on.

@@ -47,3 +47,9 @@ With one worker of two slots and S3's delay, four builds of 80,000 rows each too
 
 Rendezvous hashing over the servers that answer needs no agreement, because the fence still decides. A server that is asked for a
 sleeping table calls its home, and takes the table itself after a second. Awake tables are not moved when a server joins.
+
+## As built
+
+The first two live servers in a table's own hash order hold it while it is awake: the first takes it when it wakes, and the second stands by. The agenda's default
+visit comes after an eighth of `request_seconds` or `erase_seconds`, whichever is shorter. Each server lists the agenda every 10 s, at one request for each 1,000 tables.
+A table that gets commits at intervals of up to two minutes is kept open.

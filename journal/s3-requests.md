@@ -5,7 +5,7 @@
 Over plain HTTP the SDK insists on signing the body: it copies it into chunks and hashes each with SHA-256, and the store
 hashes it again. We know of no setting against that. `ChecksummedPayloadScheme` signs the headers alone, with a CRC32C of the
 body among them. Conditional puts still take the SDK's way, so `StoreTimings` compares the two on 16 MiB objects
-([hardware and command](../docs/stores.md#cost-of-a-call); the first of these three runs had the default heap):
+([hardware and command](runs/components-0.1.md#cost-of-a-call); the first of these three runs had the default heap):
 
 | CPU per put, ms | Caller | MinIO |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Everything here was found on one machine, most of it while other work overloaded it. That hid small effects, but it made anything
 that grew with the square of something show early. [separate-machines.md](separate-machines.md) goes on from there. Current figures
-are in [docs/performance/scale.md](../docs/performance/scale.md).
+are in [the runs of release 0.1](runs/scale-0.1.md).
 
 ## Settling read every commit once for every four files
 

@@ -3,7 +3,7 @@
 Small virtual machines built both indexes on 3 billion rows, first with no ingest and then under the 200 writers. With no ingest the first
 attempt took 32 s and 20 s on 104 cores. The first sections are about keeping that speed beside the writers, and
 [the later ones](#the-network-was-not-the-ceiling) about going faster. The final figures and the machines
-are in [docs/performance/scale.md](../docs/performance/scale.md). Each row of this table is one run. The last gives its first three builds of each index.
+are in [the runs of release 0.1](runs/scale-0.1.md). Each row of this table is one run. The last gives its first three builds of each index.
 
 | Set-up, under ingest | Cores | Key | Postcode | Write p99, idle to building |
 | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 `bench operations` first ran at fda238d. All figures here are from a machine at a load of 40 to 70, and the runs before and
 after a change had different shares of it, so only large steps mean anything.
-[Operations](../docs/performance/operations.md) has the present figures.
+[Operations](runs/operations-0.1.md) has the present figures.
 
 ## Start-up
 

@@ -5,7 +5,7 @@ pages alone takes 45 to 65 ns. This note is about the rest.
 
 Unless they say otherwise, figures are nanoseconds a row on one thread of a 32-core AMD EPYC virtual machine that other work kept
 busy, so only differences above about 15% mean anything. End-to-end figures are in
-[docs/performance/build.md](../docs/performance/build.md).
+[the runs of release 0.1](runs/build-0.1.md).
 
 ## Records of 16 bytes, then of 8
 

@@ -7,7 +7,7 @@ The write p99 rose by 20 to 25%, and by 78% for wide rows on a small MinIO, whil
 harm from slow writes, and at that rate there are too few of them to tell harm from chance.
 
 The figures here are from `bench/scripts/ingest.sh` on virtual machines of 8 cores, with a throw-away trace of each write, task and pace. Many runs were
-stopped early, at 400 to 2,000 commits a window, so a rise of the p99 is good to about 15 points. [The final runs](../docs/performance/ingest.md) are whole.
+stopped early, at 400 to 2,000 commits a window, so a rise of the p99 is good to about 15 points. [The final runs](runs/ingest-0.1.md) are whole.
 
 ## Not steering, but getting out of the way
 

@@ -7,7 +7,7 @@ data. There the write p99 rose by 34% and 76% in the reported runs. On virtual m
 tenfold rate. Writes were slow even at the least pace, so we guessed that the floor was too high.
 
 The figures here are single runs of `bench/scripts/ingest.sh`, on noisy machines, so only large steps mean anything.
-[The final ones](../docs/performance/ingest.md) have the spread.
+[The final ones](runs/ingest-0.1.md) have the spread.
 
 ## The queue, not the rate
 

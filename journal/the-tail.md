@@ -51,7 +51,7 @@ for its ordinal.
 
 Settling starts at 20 million keys, so the tail is long only when workers are away or behind. But then it grew until the server
 died. Beyond `tail_heap_keys` the largest segments now go to files, in pages of 1 KiB whose first entries and checksums stay in
-the heap. A probe reads one page of each such segment. With 72 million keys a miss takes [36 µs](../docs/performance/lookups.md#the-tail).
+the heap. A probe reads one page of each such segment. With 72 million keys a miss takes [36 µs](runs/lookups-0.1.md#the-tail).
 
 Only this was built. Mapping the files would be faster, but a changed byte would then bring a dead row back, and a disk error would
 crash the JVM. A filter in the heap for each segment would spare most reads, but at 2 bytes a key it only puts the same end off fourfold.

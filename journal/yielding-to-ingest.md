@@ -8,7 +8,7 @@ commit call went from 3-6 ms to 9-12 ms.
 
 Unless said otherwise, the runs below are single ones at the tenfold rate, with both indexes built at once, on 14 cores of a 32-core
 machine whose other cores were busy. A p99 of 2,000 commits moves by a fifth between such runs, so only large steps mean anything.
-[The final figures](../docs/performance/ingest.md) have the spread.
+[The final figures](runs/ingest-0.1.md) have the spread.
 
 ## CPU and disk
 

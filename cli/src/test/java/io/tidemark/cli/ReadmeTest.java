@@ -26,7 +26,7 @@ class ReadmeTest {
     Path folder;
 
     @AfterEach
-    void stopTheClusterOfAFailedRun() {
+    void stopTheCluster() {
         if (Files.exists(folder.resolve(".tidemark/cluster.json"))) {
             LocalCluster.open(folder.resolve(".tidemark")).down();
         }
@@ -49,6 +49,24 @@ class ReadmeTest {
         assertThat(LocalCluster.open(folder.resolve(".tidemark")).running()).isEmpty();
     }
 
+    @Test
+    void aFollowedIcebergTableGetsAReadyIndex() throws IOException, InterruptedException {
+        Files.createDirectory(folder.resolve("parcels"));
+        saveParcels("may.parquet", List.of("wanted-1,SW1A 1AA", "other-1,E1 6AN"));
+        run("""
+                bin/tidemark cluster up --allow ./parcels
+                bin/tidemark import parcels ./parcels
+                bin/tidemark export parcels "$WAREHOUSE/logistics/shipments"
+                bin/tidemark cluster down
+                printf 'type=hadoop\\nwarehouse=%s\\n' "$WAREHOUSE" >lake.properties
+                """);
+
+        assertThat(runBlockWith("tidemark follow")).contains("is ready");
+        assertThat(run("bin/tidemark lookup shipments postcode 'SW1A 1AA'"))
+                .contains("wanted-1")
+                .doesNotContain("other-");
+    }
+
     private String runBlockWith(String command) throws IOException, InterruptedException {
         String firstScreen = Files.readString(Path.of("../README.md")).split("\n## ", 2)[0];
         List<String> blocks = SHELL_BLOCK
@@ -58,25 +76,26 @@ class ReadmeTest {
                 .toList();
         assertThat(blocks)
                 .as("blocks on the first screen, each of which needs a test")
-                .hasSize(2);
+                .hasSize(3);
+        return run(blocks.stream()
+                .filter(block -> block.contains(command))
+                .findFirst()
+                .orElseThrow());
+    }
 
+    private String run(String script) throws IOException, InterruptedException {
         // The real scripts would build the project again, and start these tests again.
         install(
                 "tidemark",
                 "exec \"$JAVA_HOME/bin/java\" --enable-native-access=ALL-UNNAMED " + Main.class.getName() + " \"$@\"");
         install("test", "true");
         Path log = folder.resolve("output.log");
-        ProcessBuilder shell = new ProcessBuilder(
-                        "bash",
-                        "-ec",
-                        blocks.stream()
-                                .filter(block -> block.contains(command))
-                                .findFirst()
-                                .orElseThrow())
+        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         shell.environment().keySet().removeIf(name -> name.startsWith("TIDEMARK_"));
+        shell.environment().put("WAREHOUSE", folder.resolve("warehouse").toString());
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
         shell.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         int status = shell.start().waitFor();

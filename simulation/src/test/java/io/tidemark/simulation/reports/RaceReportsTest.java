@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Races between a build and writers or upkeep that other systems have lost. docs/simulation.md has the sources. */
+/** Races between a build and writers or upkeep that other systems have lost. See journal/faults-of-other-systems.md. */
 class RaceReportsTest {
     enum Replacement {
         UPSERT,
