@@ -106,15 +106,16 @@ public final class Follower {
      * those of other snapshots that the source has expired, whose files would be missed next.
      */
     public void expireIfRemoved(String location) {
-        if (removalOf(location).isEmpty()) {
+        // A reader may have seen the file in a record whose put this sequencer is still waiting for.
+        if (removalOf(location, term.confirmedState()).isEmpty()) {
             return;
         }
         SourceHead head = catchUp(PATIENCE);
-        long horizon = removalOf(location).orElse(DataFile.NOT_REMOVED);
+        TableState state = term.state();
+        long horizon = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
         if (horizon == DataFile.NOT_REMOVED) {
             return;
         }
-        TableState state = term.state();
         for (Snapshot snapshot : state.snapshots().tailMap(horizon, true).values()) {
             horizon = snapshot.instant();
             if (snapshot.id() == head.current().id() || head.find(snapshot.id()).isPresent()) {
@@ -129,9 +130,8 @@ public final class Follower {
         term.record(new Cleaned(oldest, 0, dead, List.of()));
     }
 
-    private OptionalLong removalOf(String location) {
-        return term.state()
-                .retainedFiles()
+    private static OptionalLong removalOf(String location, TableState state) {
+        return state.retainedFiles()
                 .filter(file -> file.source().location().equals(location))
                 .mapToLong(DataFile::removedAt)
                 .max();
