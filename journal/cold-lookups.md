@@ -93,3 +93,13 @@ showed lookups waiting for new vectors and runs, and the compiler taking a quart
 | Confirm without hedging, to save four changes of thread | Built on top of the direct reads, and run on two small machines. p50 fell by 0.4 and 0.6 ms, but p99 rose from 12 and 13 to 13 and 18. |
 | Read the slot and the boundary at the same time | Wrong: the boundary could be read before it is raised, and the slot after it is deleted. |
 | Ask the sequencer, which holds a lease | No request to the store, but a right answer would rest on clocks. Not built. |
+
+## As built
+
+| Measure | Rule |
+| --- | --- |
+| A head start | While confirming the log's end takes over 0.3 ms, a lookup of one value begins on the state that is known already. If the confirmed state is another, it runs again, and only its reads are kept. |
+| Fewer requests in a row | A new commit's keys are read while the log's end is still being confirmed. A footer comes with its page indexes, a file of up to 512 KiB comes whole, and a lone row is fetched beside its file's vector. |
+| Hashes from the sequencer | Every lookup needs the hashes of each new commit's keys, so one slow store would hold up all. The sequencer has read them, and keeps the last 16 MiB. A server that gets none from it within 200 ms reads the store. |
+| Hedging | A read that is slower than nine in ten is sent a second time, and the first answer wins. |
+| A queue for misses | A server sends 4 to 384 misses of the disk cache to each bucket at once: fewer while they take three times as long as they do unloaded. Large answers get a quarter of the places while point lookups wait. |

@@ -47,3 +47,8 @@ the first time and 2 s after a further commit, before unchanged blocks were cach
 A load lists the last 100 snapshots, with no gaps. Thinning older ones would have reached further back, but `TIMESTAMP AS OF`
 picks the nearest listed snapshot, so it would have returned older rows than were asked for, silently. The name `table@instant`
 reaches the rest.
+
+## Which snapshots get manifests
+
+On a large table only the latest do: 4,096 divided by its files, where 4,096 keyed rows count as one more file, and at least the current one. Loads of a keyed
+table that queue up share one, with manifests for the current snapshot only.

@@ -58,3 +58,53 @@ It took up to 132 ms. Two causes were found by reading, and removed together: at
 ## Not done
 
 - **`count` fetches keys** under ingest, because only a row's key can say whether the tail supersedes it.
+
+## As built
+
+A lookup of record keys asks the tail first, which gives it three shortcuts.
+
+| When | Then |
+| --- | --- |
+| The tail has the key's last write | That is the only candidate, and no run is read. |
+| It does not | Runs and debt that hold only unsettled commits are left out. |
+| One key has several candidates | The highest from an upserting commit displaces all lower ones, once its key is confirmed. So a hot key stays cheap. |
+
+### Large answers
+
+A lookup holds at most 2 million addresses (32 MB) and three batches of about 8 MB of stored rows, whatever the size of
+its answer. In index order it holds about 12 MB of entries in place of the addresses. The first batch is 32 rows, so the first row does not wait for the rest; with over 512 candidates it is sent at once. All the lookups of a table share one
+bound on extra threads, and each always has its own thread, so a large answer slows point lookups but cannot block them.
+
+**Workers fetch the rows** of a batch that lies in 64 pages or more (`--set spread_pages=`), counting 1,024 rows as a page. The server keeps the
+search of the index and the check of liveness. A file always goes to the same worker, whose cache then has its footer, and each worker takes one
+task of a table's reads at a time, beside its slots. The server fetches the rows itself if there is no worker, or if a task fails, waits 20 s or runs 20 s.
+
+A scan with a `limit` of up to 1,000 fetches its rows by position, and checks only their keys against the tail.
+
+### Caches
+
+| Cache | Holds | Budget |
+| --- | --- | --- |
+| Memory | Small runs, run directories and blocks, footers, page indexes, dictionaries, vectors, key sets, and Bloom filters of the smaller hash runs that lookups often read | `--cache-mib` |
+| Disk, on an S3 store only | Blocks of 1 MiB of data files, their footers included, and of large runs | `--disk-cache-mib`, in `--dir` |
+
+The servers' disk caches add up. Each object is kept by one server, chosen by rendezvous hashing, and the others ask that
+one. A keeper answers from its disk or reports a miss at once; the asker then reads just the pages that it needs from
+the store, while the keeper fetches the block in the background. A keeper that is silent for 250 ms is left out until it
+answers a probe. The disk is not trusted: checksums stay in memory, and a server starts with an empty cache.
+
+Asking a keeper costs about as much CPU as the rest of a lookup. So a server copies a block that it has asked for eight times within
+a short while: before it has asked for other blocks that would fill half its cache. Lookups are fastest when what they read fits each server's disk.
+
+A hash run gets a filter, of 2 bytes an entry, after four lookups and one more for every 2,048 entries, unless that would take over a quarter of `--cache-mib`.
+
+A server that starts loads the tail and the directories of large runs before it answers, for at most 3 s. It keeps them
+up to date for 15 minutes after a table's last lookup, which costs it one request for each part committed.
+
+### Under overload
+
+At most two lookups of one value for each core compute at once. The others wait their turn, and one that waits for the network gives its turn away.
+This leaves CPU for commits and for the JVM's compiler, so a server that starts under load becomes fast.
+
+A starting server first loads the tail, and then rehearses lookups for 2 s. Until then it answers 503 and takes over no table. It allows that
+15 s while other servers sequence its tables, and otherwise 3 s, with one lookup on each index.

@@ -179,3 +179,32 @@ one version differ by up to 10%. Figures are nanoseconds a row for merging, and 
 End to end the gain for the key did not show. On an idle machine, by turns, a billion keys took 125 to 133 s on one core before (`a445166`) and 118 to 128 s after. The growth from 100 million was 9.4 to 10.7
 before and 10.1 to 10.8 after. So the 11.9 probably came from a machine whose other cores were busy and shared the cache, where I measured the table above. I did not repeat the billion there.
 Postcodes went from 118 to 126 s to 99 to 104, mostly by [a quicker sort](sorting-keys.md#spelling-keys-from-their-codes).
+
+## As built
+
+The share becomes one run, divided by key. Above 69 billion rows it is built as several **segments**, which upkeep then merges.
+
+1. A sorting task reads the indexed columns of a few files and writes one sorted **piece**.
+2. When all pieces are there, samples from them fix the key ranges.
+3. A merging task reads one range from every piece and writes that range's final shard.
+
+| Rows | Pieces and ranges | A merge finds its blocks |
+| --- | --- | --- |
+| Up to a million | One piece, which is the run | |
+| Up to two billion | At most about 512 of each | In the pieces' directories |
+| More | Pieces of up to 12.6 million rows, ranges of up to 34 million | In **clippings**: a few tasks read each directory once, and write out each range's part of it |
+
+Each sorting and merging task is a record on the timeline. A new sequencer goes on from those records, and a lost worker costs only
+the tasks that it was running. `rows_done` counts the sorted rows. A task is run again if it takes over 2 s and three times the mean of its kind,
+or 1.25 times among the last eighth.
+
+Every piece goes to the store. Its worker keeps a copy, in memory or, above two billion rows, in up to 16 GiB and a quarter of the free space of `--dir`.
+A merge asks each worker for all of its pieces at once, and checks the bytes against the recorded checksums. It reads the store if the worker has let a piece go, gives
+wrong bytes, or has not answered within 2 s and 0.1 s for each MB. Such a worker is not asked again for 30 s. While eight or more are avoided and fewer answer,
+as behind a firewall, none is asked. Without the copies, a backfill of 30 billion rows makes about three million small reads of the store.
+
+A piece holds whole files, with one exception. Under a rate limit, a file that takes over a second and holds over a tenth
+of the table is sorted in steps, and each step is recorded. So even a table of one file shows durable progress.
+
+A build does not hold data files. If a file expires before its turn, no readable instant has it, and it is left out. So
+a long build delays neither cleanup nor erasure, and the only space that it holds is its own pieces.

@@ -51,3 +51,20 @@ Accepting `PARTITIONED BY` would let more of Iceberg's `CatalogTests` run, but c
 layout would silently decay. It is refused. The cost is real for imported tables: without partitions or column statistics, a
 filter on a column with no index reads every file's footer in the client. Keeping bounds per file is the next thing to measure;
 for 240,000 files they would be a large part of each checkpoint.
+
+## Iceberg's own catalog tests
+
+The `interop` module runs Iceberg's `CatalogTests`. Of 109, **40 pass**, 9 skip
+themselves, and 60 cannot pass. Each of those must fail with the message that
+[a list](../interop/src/test/resources/refused-catalog-tests.properties) gives for it.
+
+| Tests | Need |
+| --- | --- |
+| 23 | Partitions |
+| 14 | A commit of data files that don't exist or aren't Parquet |
+| 6 | Dropping columns, or replacing a table |
+| 5 | Renaming a table |
+| 3 | A sort order |
+| 3 | Format version 1 or 3 |
+| 4 | A slash in a name, a dot in a namespace's, or a location of their own |
+| 2 | A stored history of metadata files |
