@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tidemark
-  version: 0.1.0
+  version: 0.2.0
   description: >-
     Exact indexes for live Parquet tables on object storage. Any server answers any request. The routes below /iceberg
     follow Iceberg's own description of the REST catalog.
@@ -666,9 +666,9 @@ components:
       required: [name, id, columns, key, retain_seconds, instant, oldest_instant, indexes]
       properties:
         name: {type: string}
-        id: {type: string}
+        id: {type: string, description: "Never reused, even when the name is"}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
-        key: {$ref: "#/components/schemas/Texts"}
+        key: {$ref: "#/components/schemas/Texts", description: "Empty if the table only appends"}
         retain_seconds: {$ref: "#/components/schemas/Long"}
         request_seconds: {$ref: "#/components/schemas/Long"}
         erase_seconds: {$ref: "#/components/schemas/Long"}
@@ -681,13 +681,13 @@ components:
             from: {type: string}
             to: {type: [string, "null"]}
             handed_over: {type: boolean, description: False if the old sequencer fell silent}
-        instant: {$ref: "#/components/schemas/Long"}
-        oldest_instant: {$ref: "#/components/schemas/Long"}
-        files: {$ref: "#/components/schemas/Long"}
-        stored_rows: {$ref: "#/components/schemas/Long"}
-        bytes: {$ref: "#/components/schemas/Long"}
-        retained_bytes: {$ref: "#/components/schemas/Long"}
-        unsettled_keys: {$ref: "#/components/schemas/Long"}
+        instant: {$ref: "#/components/schemas/Long", description: "The latest instant"}
+        oldest_instant: {$ref: "#/components/schemas/Long", description: "The oldest instant that can still be read"}
+        files: {$ref: "#/components/schemas/Long", description: "The data files at the latest instant"}
+        stored_rows: {$ref: "#/components/schemas/Long", description: "Replaced rows count until they are compacted"}
+        bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}
+        retained_bytes: {$ref: "#/components/schemas/Long", description: "The size of the data files that only older instants need"}
+        unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
         follows:
           type: object
           additionalProperties: false
@@ -697,7 +697,7 @@ components:
             snapshot_id: {type: [integer, "null"], format: int64}
             lag_seconds: {type: [number, "null"]}
             problem: {type: [string, "null"]}
-        sequencer: {type: [string, "null"]}
+        sequencer: {type: [string, "null"], description: "The URL of the server that orders its commits. Null while it rests or changes hands."}
         indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
     Index:
       type: object
@@ -710,19 +710,19 @@ components:
         layout: {type: string, enum: [sorted, hash]}
         max_rows_per_second: {type: [integer, "null"], format: int64}
         state: {type: string, enum: [building, ready, failed]}
-        reason: {type: [string, "null"]}
-        phase: {type: string}
-        rows_done: {$ref: "#/components/schemas/Long"}
-        rows_merged: {$ref: "#/components/schemas/Long"}
-        rows_total: {$ref: "#/components/schemas/Long"}
-        plan_instant: {$ref: "#/components/schemas/Long"}
+        reason: {type: [string, "null"], description: "Why it failed"}
+        phase: {type: string, description: "While it is building"}
+        rows_done: {$ref: "#/components/schemas/Long", description: "Rows that the backfill has sorted"}
+        rows_merged: {$ref: "#/components/schemas/Long", description: "Rows that it has also merged"}
+        rows_total: {$ref: "#/components/schemas/Long", description: "The rows of the whole backfill"}
+        plan_instant: {$ref: "#/components/schemas/Long", description: "The instant of the first locked step"}
         plan_time: {type: string, format: date-time}
-        ready_instant: {type: [integer, "null"], format: int64}
-        duplicate_keys: {type: [integer, "null"], format: int64}
-        debt_files: {$ref: "#/components/schemas/Long"}
+        ready_instant: {type: [integer, "null"], format: int64, description: "The instant of the second"}
+        duplicate_keys: {type: [integer, "null"], format: int64, description: "On a record-key index, the rows of the first import that repeat another's key. Null until they are counted."}
+        debt_files: {$ref: "#/components/schemas/Long", description: "Files that no run covers yet, which lookups scan"}
         runs: {$ref: "#/components/schemas/Long"}
-        bytes: {$ref: "#/components/schemas/Long"}
-        pinned_bytes: {$ref: "#/components/schemas/Long"}
+        bytes: {$ref: "#/components/schemas/Long", description: "Its size on the store"}
+        pinned_bytes: {$ref: "#/components/schemas/Long", description: "The sorted pieces that the build holds until they are merged"}
         lock_ms:
           type: object
           additionalProperties: false
