@@ -109,3 +109,14 @@ nothing, so spelling is used only when neighbours in the order lie far apart. Th
 
 The profile is flat. For ids, zstd takes about a quarter; hashing, dealing, sorting, packing and the kernel's copies take 5 to 8%
 each. Of sorting postcodes zstd takes a fifth, the radix sort another, and coding a seventh.
+
+## Writing and merging, as built
+
+A task reads the indexed columns of some files into flat buffers and radix-sorts them. Rows that overflow its 400 MiB become a further
+shard. A backfill leaves those shards as they are, uncompressed and overlapping, as a *piece*. Writers of large parts, stragglers and compaction merge them at once.
+
+A merge is cut into key ranges by the recorded samples, or evenly for hashes with no heavy value. A task reads one range from every input
+and writes that range's shards. It holds one decoded block for each input, and up to 64 MiB of their bytes, or 256 MiB in a large backfill.
+
+For each shard the timeline records its byte range, its directory's length and checksum, its entry count, a cut on each side, and up to 64 sampled cuts. Their keys are shortened to 128 bytes, or as many as
+tell the shard's blocks apart, up to 4,096. On an object store the first merge of an unsorted shard takes its bytes from the sequencer's memory (16 MiB), unless it would wait behind eight tasks or more.
