@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/lookups.md. "billion", "wide" and "minio" need 32 cores and 120 GB of memory,
+# Runs one experiment of docs/performance/lookups.md. "billion", "wide", "minio" and "covering" need 32 cores and 120 GB of memory,
 # and the others 8 cores and 32 GB.
-# Usage: lookups.sh billion|wide|minio|delay|soak|standing|settling|tail|hot-key
+# Usage: lookups.sh billion|wide|minio|covering|delay|soak|standing|settling|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/dev/shm/tidemark-lookups}
@@ -41,6 +41,14 @@ case $experiment in
     on_cluster lookup --minio --log-minio --minio-cpus 26-31 --rows 100000000 --keys-per-second 5000 \
       --postcodes-per-second 0 --warm-seconds 81 --lookup-seconds 15 --windows keys,uniform,keys,keys \
       --node-arg=--disk-cache-mib="${1:-12288}"
+    ;;
+  covering)
+    # Run it once as it is and once with --covering. It keeps up to 60 GB in $dir.
+    generate --rows 300000000
+    taskset -c 24-31 "$tidemark" bench lookup --dir "$dir" --data "$dir/data" --rows 300000000 --servers 2 \
+      --server-cpus 0-3/4-7 --cpus 8-23 --server-heap-mib 4096 --server-jvm=-Xms4g --worker-heap-mib 16384 \
+      --keys-per-second 1000 --postcodes-per-second 2 --postcode-rows 10000 --limit 20000 --warm-seconds 24 \
+      --lookup-seconds 20 --windows keys,postcodes "$@"
     ;;
   delay)
     generate --rows 100000000
