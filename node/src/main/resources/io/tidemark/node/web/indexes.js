@@ -2,7 +2,7 @@
 import { bytes, count, element, grid, millis, plural, show, span } from "./view.js";
 
 /**
- * @typedef {{name: string, columns: string[], include: string[], layout: string, state: string, phase: string, reason: string | null,
+ * @typedef {{name: string, columns: string[], include?: string[], layout: string, state: string, phase: string, reason: string | null,
  *   rows_done: number, rows_merged: number, rows_total: number, plan_time: string, max_rows_per_second: number | null,
  *   debt_files: number, runs: number, bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
  * @typedef {{time: number, sorted: number, merged: number}} Reading
@@ -85,7 +85,7 @@ function progress(table, index, now) {
 export function showIndexes(table, indexes, now) {
   const rows = indexes.map((index) => [
     index.name,
-    `${index.columns.join(", ")} (${index.layout}${index.include.length > 0 ? `, includes ${index.include.join(", ")}` : ""})`,
+    `${index.columns.join(", ")} (${index.layout}${index.include?.length ? `, includes ${index.include.join(", ")}` : ""})`,
     element("span", { class: index.state }, index.state === "building" ? `building: ${index.phase}` : index.state),
     progress(table, index, now),
     plural(index.debt_files, "file"),
