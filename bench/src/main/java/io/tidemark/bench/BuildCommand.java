@@ -16,7 +16,11 @@ import picocli.CommandLine.Option;
         description = "Times index builds, and the commits before, during and after them.",
         footer = "%nExample: tidemark bench build --quiet --rows 300000000 --cpus 0-7 --data /var/tmp/shipments")
 final class BuildCommand extends ScenarioCommand {
-    @Option(names = "--index", split = ",", description = "key, sorted_key, postcode, status, covering_key or covering_postcode. Default: key,postcode.")
+    @Option(
+            names = "--index",
+            split = ",",
+            description =
+                    "key, sorted_key, postcode, status, covering_key or covering_postcode. Default: key,postcode.")
     List<IndexKind> indexes = List.of(IndexKind.KEY, IndexKind.POSTCODE);
 
     @Option(names = "--together", description = "Build the indexes at once, and not one after the other.")
