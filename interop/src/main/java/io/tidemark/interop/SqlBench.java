@@ -91,7 +91,7 @@ final class SqlBench implements Callable<Integer> {
                 RESTCatalog writers = StockClients.connect("lake", catalog.uri(), Map.of())) {
             LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                     .workers(2)
-                    .slots(Math.ceilDiv(cores, 2))
+                    .slots(4)
                     .serverHeapMib(3072)
                     .workerHeapMib(3072)
                     .allow(data.toUri().toString())
