@@ -73,6 +73,10 @@ public final class Spark implements AutoCloseable {
         }
     }
 
+    public ProcessHandle process() {
+        return process.toHandle();
+    }
+
     @Override
     public void close() throws IOException {
         statements.close();

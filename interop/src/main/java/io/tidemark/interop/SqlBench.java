@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,7 +47,7 @@ final class SqlBench implements Callable<Integer> {
     /** Has about 1.3 rows for each file, and so is in three quarters of them. */
     private static final int RANK = 6_500;
 
-    private record Run(Spark.Result result, double clientBytes, double nodeBytes) {}
+    private record Run(Spark.Result result, double clientBytes, double nodeBytes, double cpuMillis) {}
 
     @Option(names = "--dir", required = true, description = "An empty folder for the cluster.")
     private Path dir;
@@ -234,9 +235,14 @@ final class SqlBench implements Callable<Integer> {
                 String table = tables.get((round + turn) % tables.size());
                 double clientBytes = spark.bytesRead();
                 double nodeBytes = bytesOf(cluster);
+                long cpuMillis = cpuMillis(spark, cluster);
                 Spark.Result result = spark.sql(sql.apply(round).formatted(TABLES.get(table)));
                 runs.computeIfAbsent(table, _ -> new ArrayList<>())
-                        .add(new Run(result, spark.bytesRead() - clientBytes, bytesOf(cluster) - nodeBytes));
+                        .add(new Run(
+                                result,
+                                spark.bytesRead() - clientBytes,
+                                bytesOf(cluster) - nodeBytes,
+                                cpuMillis(spark, cluster) - cpuMillis));
                 answers.add(result.rows().stream().map(List::toString).sorted().toList());
             }
             ok &= answers.size() == 1;
@@ -244,6 +250,7 @@ final class SqlBench implements Callable<Integer> {
         runs.forEach((table, all) -> report.withObject("/spark/" + name + "/" + table)
                 .put("first_ms", Math.round(all.getFirst().result().millis()))
                 .put("ms", median(all, run -> run.result().millis()))
+                .put("cpu_ms", median(all, Run::cpuMillis))
                 .put("rows", median(all, run -> run.result().rows().size()))
                 .put("files", median(all, run -> run.result().plannedFiles()))
                 .put("client_kb", median(all, run -> run.clientBytes() / 1000))
@@ -254,6 +261,14 @@ final class SqlBench implements Callable<Integer> {
     private static long median(List<Run> runs, ToDoubleFunction<Run> figure) {
         double[] timed = runs.stream().skip(1).mapToDouble(figure).sorted().toArray();
         return Math.round(timed[timed.length / 2]);
+    }
+
+    /** Of Spark and all the nodes. */
+    private static long cpuMillis(Spark spark, LocalCluster cluster) {
+        return Stream.concat(Stream.of(spark.process()), cluster.running().stream())
+                .mapToLong(process ->
+                        process.info().totalCpuDuration().orElseThrow().toMillis())
+                .sum();
     }
 
     private static double bytesOf(LocalCluster cluster) {
