@@ -102,8 +102,8 @@ public final class Follower {
     }
 
     /**
-     * A data file could not be read. If the source has removed it by now, the instants that had it expire, and with them
-     * those of other snapshots that the source has expired, whose files would be missed next.
+     * A data file could not be read. If the source has removed it by now, the instants that had it expire. So do those of
+     * all snapshots that the source has expired, since a task names only one of the files that it misses.
      */
     public void expireIfRemoved(String location) {
         // A reader may have seen the file in a record whose put this sequencer is still waiting for.
@@ -112,22 +112,29 @@ public final class Follower {
         }
         SourceHead head = catchUp(PATIENCE);
         TableState state = term.state();
-        long horizon = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
-        if (horizon == DataFile.NOT_REMOVED) {
-            return;
-        }
-        for (Snapshot snapshot : state.snapshots().tailMap(horizon, true).values()) {
-            horizon = snapshot.instant();
-            if (snapshot.id() == head.current().id() || head.find(snapshot.id()).isPresent()) {
-                break;
-            }
-        }
-        long oldest = horizon;
+        long removal = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
+        long oldest = Math.max(removal == DataFile.NOT_REMOVED ? 0 : removal, afterLastExpired(state, head));
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= oldest)
                 .map(DataFile::id)
                 .toList();
         term.record(new Cleaned(oldest, 0, dead, List.of()));
+    }
+
+    /** The first instant from which the source still has every snapshot. Those after the look don't count. */
+    private static long afterLastExpired(TableState state, SourceHead head) {
+        long after = 0;
+        boolean looked = false;
+        for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
+            looked |= snapshot.id() == head.current().id();
+            if (looked
+                    && snapshot.id() != head.current().id()
+                    && head.find(snapshot.id()).isEmpty()) {
+                return after;
+            }
+            after = snapshot.instant();
+        }
+        return 0;
     }
 
     private static OptionalLong removalOf(String location, TableState state) {
