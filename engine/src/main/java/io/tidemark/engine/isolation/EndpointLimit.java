@@ -25,10 +25,11 @@ final class EndpointLimit {
 
     /**
      * A distant store's time is mostly travel, and a busy worker adds enough of its own to look like a queue. So there is
-     * always a place for each this much of the quickest kind's time.
+     * always a place for each this much of the quickest kind's time, beyond what a nearby store may take.
      */
     private static final double NANOS_FOR_EACH_SURE_PLACE = 2e6;
 
+    private static final double NANOS_OF_A_NEARBY_STORE = 8e6;
     private static final int MOST_SURE_PLACES = 16;
 
     /** Requests that should take about as long as each other. */
@@ -89,7 +90,7 @@ final class EndpointLimit {
         excess += (time - level.least - excess) / RECENT_REQUESTS;
         double quickest =
                 levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
-        surePlaces = Math.clamp(Math.exp(quickest) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
+        surePlaces = Math.clamp((Math.exp(quickest) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
         double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
         limit = Math.clamp(limit + change / limit, surePlaces, MOST);
     }

@@ -33,16 +33,16 @@ class EndpointLimitTest {
         answer(500, _ -> 30, 0.69);
         answer(300, _ -> 90, 0.69);
 
-        assertThat(limit.limit()).isBetween(10, 16);
+        assertThat(limit.limit()).isBetween(6, 16);
     }
 
     @Test
     void aStoreThatOthersOverloadGetsOneUntilThatProvesUsual() {
-        answer(500, _ -> 1, 0.2);
-        answer(300, _ -> 10, 0.2);
+        answer(500, _ -> 8, 0.2);
+        answer(300, _ -> 40, 0.2);
         assertThat(limit.limit()).isOne();
 
-        answer(5_000, _ -> 10, 0.2);
+        answer(5_000, _ -> 40, 0.2);
         assertThat(limit.limit()).isGreaterThan(10);
     }
 

@@ -46,7 +46,6 @@ public sealed interface Message {
      * @param sequence exposes a poll that was overtaken by a later one
      * @param slots those that other servers' tasks leave free
      * @param running this server's tasks that it has received and not yet reported
-     * @param besideServer whether it is on the server's machine
      * @param url where other workers can ask it for its pieces, if they can
      */
     record Poll(
@@ -54,7 +53,6 @@ public sealed interface Message {
             long sequence,
             int slots,
             Set<Long> running,
-            boolean besideServer,
             @Nullable String url) implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}

@@ -40,7 +40,6 @@ final class ServerLink {
     private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
     private final Lanes lanes;
     private final @Nullable String urlForPeers;
-    private final boolean besideServer;
     private long sequence;
     private volatile boolean listed = true;
 
@@ -62,15 +61,10 @@ final class ServerLink {
         // To the workers of a server on another machine, a loopback address would mean some other process.
         String own = node.pieces().url();
         this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
-        this.besideServer = onLoopback(url) || (own != null && Objects.equals(hostOf(own), hostOf(url)));
     }
 
     private static boolean onLoopback(String url) {
-        return Loopback.isHost(hostOf(url));
-    }
-
-    private static String hostOf(String url) {
-        return URI.create(url).getHost();
+        return Loopback.isHost(URI.create(url).getHost());
     }
 
     ServerLink start() {
@@ -91,7 +85,6 @@ final class ServerLink {
                 sequence++,
                 Math.clamp(slots - othersBusy, 1, slots),
                 new TreeSet<>(unreported),
-                besideServer,
                 urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);

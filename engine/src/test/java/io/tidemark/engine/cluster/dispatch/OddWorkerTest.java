@@ -113,7 +113,7 @@ class OddWorkerTest {
         CompletableFuture<Result> task = submit();
         int seconds = 0;
         for (; !task.isDone() && seconds < 1000; seconds++) {
-            board.poll(new Message.Poll("stuck", sequence++, 0, Set.of(), false, null));
+            board.poll(new Message.Poll("stuck", sequence++, 0, Set.of(), null));
             work("good", seconds == 0 ? new Failure(ErrorCode.UNAVAILABLE, "503", null) : null);
             clock.pass(Duration.ofSeconds(1));
         }
@@ -148,7 +148,7 @@ class OddWorkerTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 1, Set.of(), false, null))
+        return board.poll(new Message.Poll(worker, sequence++, 1, Set.of(), null))
                 .tasks();
     }
 

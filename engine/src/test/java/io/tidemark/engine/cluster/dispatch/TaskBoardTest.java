@@ -106,7 +106,7 @@ class TaskBoardTest {
 
     @Test
     void requestsAreLimitedWhileCommitsFlowAndNoTableIsBehind() {
-        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), false, null))
+        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
                 .limitRequests();
         writes.commitEnds();
         assertThat(flow.get()).isFalse();
@@ -136,7 +136,7 @@ class TaskBoardTest {
                 Map.of("a", new HashSet<>(), "b", new HashSet<>(), "c", new HashSet<>(), "d", new HashSet<>()));
         List<Long> copiesByMinute = new ArrayList<>();
         for (int second = 1; second <= 240; second++) {
-            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, false, null))
+            running.forEach((worker, ids) -> board.poll(new Message.Poll(worker, sequence++, 1, ids, null))
                     .tasks()
                     .forEach(task -> ids.add(task.id())));
             pass(Duration.ofSeconds(1));
@@ -175,9 +175,6 @@ class TaskBoardTest {
         writes.partBegins();
         pass(Duration.ofMillis(30));
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
-        assertThat(board.poll(new Message.Poll("far", sequence++, 10, Set.of(), false, null))
-                        .standstillNanos())
-                .isZero();
         writes.commitBegins(2);
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(100));
         writes.commitEnds();
@@ -204,20 +201,32 @@ class TaskBoardTest {
         assertThat(stopped).isBetween(20, 60);
     }
 
+    @Test
+    void aLargeClusterDoesNotStandStill() {
+        Set<Long> running = oneTaskOn("worker");
+        writes.partBegins();
+        IntStream.range(0, 15).forEach(i -> poll("other" + i));
+        assertThat(standstill("worker", running)).isPositive();
+
+        poll("seventeenth");
+
+        assertThat(standstill("worker", running)).isZero();
+    }
+
     private Set<Long> oneTaskOn(String worker) {
         submit(Lane.BUILD, 1);
         return Set.of(poll(worker).getFirst().id());
     }
 
     private Duration standstill(String worker, Set<Long> running) {
-        return Duration.ofNanos(board.poll(new Message.Poll(worker, sequence++, 10, running, true, null))
+        return Duration.ofNanos(board.poll(new Message.Poll(worker, sequence++, 10, running, null))
                 .standstillNanos());
     }
 
     private int secondsUntilCopied(Set<Long> running) {
         int seconds = 0;
         for (; seconds < 1000 && poll("idle").isEmpty(); seconds++) {
-            board.poll(new Message.Poll("busy", sequence++, 10, running, false, null));
+            board.poll(new Message.Poll("busy", sequence++, 10, running, null));
             pass(Duration.ofSeconds(1));
         }
         return seconds;
@@ -230,7 +239,7 @@ class TaskBoardTest {
     }
 
     private List<Message.Assignment> poll(String worker) {
-        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), false, null))
+        return board.poll(new Message.Poll(worker, sequence++, 10, Set.of(), null))
                 .tasks();
     }
 
