@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.client.warm.PartWarmUp;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.PartKind;
@@ -9,14 +8,10 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.StoreHealth;
 import java.util.Iterator;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Writes parts straight to the store, with entries for the indexes that the table has as each part begins. */
 final class StoreUploader implements Uploader {
-    private static final int UPLOADS_OF_A_LASTING_WRITER = 3;
-
-    private final AtomicLong uploads = new AtomicLong();
     private final PartWriter parts;
     private final Scheduler scheduler;
     private final StoreHealth health;
@@ -33,10 +28,6 @@ final class StoreUploader implements Uploader {
 
     @Override
     public String upload(PartKind kind, Iterator<Object[]> rows) {
-        // A process that writes only a part or two would gain nothing.
-        if (uploads.incrementAndGet() == UPLOADS_OF_A_LASTING_WRITER) {
-            PartWarmUp.start();
-        }
         return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows);
     }
 

@@ -5,7 +5,6 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
-import io.tidemark.format.part.MadeUpRows;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.PieceSpace;

@@ -90,7 +90,8 @@ final class EndpointLimit {
         excess += (time - level.least - excess) / RECENT_REQUESTS;
         double quickest =
                 levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
-        surePlaces = Math.clamp((Math.exp(quickest) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
+        surePlaces = Math.clamp(
+                (Math.exp(quickest) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
         double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
         limit = Math.clamp(limit + change / limit, surePlaces, MOST);
     }

@@ -15,7 +15,6 @@ import io.tidemark.timeline.log.Smile;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,11 +80,7 @@ final class ServerLink {
         int othersBusy = busySlots.get() - ownBusySlots.get();
         // One slot is always on offer, so a server with a long queue cannot keep the others out.
         Message poll = new Message.Poll(
-                worker,
-                sequence++,
-                Math.clamp(slots - othersBusy, 1, slots),
-                new TreeSet<>(unreported),
-                urlForPeers);
+                worker, sequence++, Math.clamp(slots - othersBusy, 1, slots), new TreeSet<>(unreported), urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
             lanes.heed(url, reply);

@@ -1,4 +1,4 @@
-package io.tidemark.format.part;
+package io.tidemark.node;
 
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
@@ -12,18 +12,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Rows and indexes on which code is run only so that it gets compiled. Not for applications. */
-public final class MadeUpRows {
+/** Rows and indexes on which code is run only so that it gets compiled. */
+final class MadeUpRows {
     private static final Column UNIQUE = new Column(1, "unique", Type.Primitive.STRING, true);
     private static final Column SKEWED = new Column(2, "skewed", Type.Primitive.STRING, false);
 
-    public static final Schema SCHEMA = new Schema(List.of(UNIQUE, SKEWED), List.of(UNIQUE.id()));
-    public static final List<IndexSpec> INDEXES =
+    static final Schema SCHEMA = new Schema(List.of(UNIQUE, SKEWED), List.of(UNIQUE.id()));
+    static final List<IndexSpec> INDEXES =
             List.of(new IndexSpec(1, Layout.HASH, List.of(UNIQUE)), new IndexSpec(2, Layout.SORTED, List.of(SKEWED)));
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    public Stream<Object[]> next(int count) {
+    Stream<Object[]> next(int count) {
         return IntStream.range(0, count).mapToObj(row ->
                 new Object[] {new UUID(random.nextLong(), random.nextLong()).toString(), skewedValue(row)});
     }

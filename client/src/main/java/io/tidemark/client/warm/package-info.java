@@ -1,2 +1,0 @@
-/** Gets rarely run code compiled before it matters. */
-package io.tidemark.client.warm;
