@@ -6,6 +6,7 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.parquet.read.ChunkValues;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
@@ -14,10 +15,12 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.store.Locations;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.JulianFields;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.FileMetaData;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class ValueCheck {
     private static final Instant FIRST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
     private static final Instant LAST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
+    private static final long FIRST_ORDINARY_DAY = LocalDate.of(1900, 1, 1).getLong(JulianFields.JULIAN_DAY);
+    private static final long LAST_ORDINARY_DAY = LocalDate.of(2262, 1, 1).getLong(JulianFields.JULIAN_DAY);
+    private static final long NANOS_PER_DAY = Duration.ofDays(1).toNanos();
     private static final String HAS_NULLS = "has nulls, but the table requires a value";
 
     private final StoredFile file;
@@ -88,6 +94,9 @@ final class ValueCheck {
         }
         Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, type));
         ChunkValues.Visitor check = (bytes, start, length) -> {
+            if (kind == Kind.INT96 && isOrdinaryInt96(bytes, start)) {
+                return;
+            }
             Object value = convert(leaf, type, conversion, bytes, start, length);
             if (safeFrom != null || kind == Kind.INT96) {
                 checkTime(leaf, instantOf(value), safeFrom);
@@ -113,6 +122,13 @@ final class ValueCheck {
                 }
             });
         }
+    }
+
+    /** Spares nearly every value its conversion: whole microseconds of these years pass each check. */
+    private static boolean isOrdinaryInt96(byte[] bytes, int start) {
+        long nanos = LittleEndian.getLong(bytes, start);
+        int day = LittleEndian.getInt(bytes, start + Long.BYTES);
+        return day >= FIRST_ORDINARY_DAY && day <= LAST_ORDINARY_DAY && nanos >= 0 && nanos < NANOS_PER_DAY && nanos % 1000 == 0;
     }
 
     /** Whether a value may not fit although the least and the greatest do. */

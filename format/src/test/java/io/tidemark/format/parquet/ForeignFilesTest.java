@@ -109,7 +109,7 @@ class ForeignFilesTest {
         }
     }
 
-    private static void removeOffsetIndexes(Fixture fixture, String name) throws IOException {
+    static void removeOffsetIndexes(Fixture fixture, String name) throws IOException {
         byte[] bytes = fixture.store.get(name);
         Trailer trailer = Trailer.find(new StoredFile(fixture.store, name, null), bytes.length);
         FileMetaData metadata = trailer.decode();

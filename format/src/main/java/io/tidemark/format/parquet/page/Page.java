@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.page;
 
 import io.tidemark.core.Allowance;
+import io.tidemark.core.Buffers;
 import io.tidemark.core.HighWater;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,12 @@ public final class Page {
     /** Makes later pages cheap to open, and their values dear to read. */
     public void expectFewReads(boolean few) {
         fewValuesWanted = few;
+    }
+
+    /** Spoils the page, and lets others use its memory. */
+    public void release() {
+        Buffers.giveBack(decompressed);
+        decompressed = new byte[0];
     }
 
     public int count() {

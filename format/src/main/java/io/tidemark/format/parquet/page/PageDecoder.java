@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.page;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Physical;
@@ -24,11 +25,7 @@ final class PageDecoder {
 
     /** About what decoding takes, going by the header. A count that no page can have is left for decoding to report. */
     static long memoryFor(Chunk chunk, PageHeader header) {
-        long entries = header.isSetData_page_header()
-                ? header.getData_page_header().getNum_values()
-                : header.isSetData_page_header_v2()
-                        ? header.getData_page_header_v2().getNum_values()
-                        : 0;
+        long entries = entries(header);
         long bytes = Page.withHeadroom(header.getUncompressed_page_size());
         if (header.isSetDictionary_page_header()) {
             // Its values, their bounds, and their encoding as keys.
@@ -36,6 +33,14 @@ final class PageDecoder {
         }
         int arrays = chunk.leaf().maxRepetition() > 0 ? 3 : 2;
         return bytes + (entries > Math.min(chunk.values(), Page.MAX_ENTRIES) ? 0 : entries * arrays * Integer.BYTES);
+    }
+
+    /** How many values and nulls a page says that it has. */
+    static int entries(PageHeader header) {
+        if (header.isSetData_page_header()) {
+            return header.getData_page_header().getNum_values();
+        }
+        return header.isSetData_page_header_v2() ? header.getData_page_header_v2().getNum_values() : 0;
     }
 
     /** The result shares no memory with the input, so it can be cached. */
@@ -101,7 +106,8 @@ final class PageDecoder {
             return body;
         }
         if (page.decompressed.length < size) {
-            page.decompressed = new byte[Page.withHeadroom(size)];
+            page.release();
+            page.decompressed = Buffers.take(Page.withHeadroom(size));
         }
         if (size != 0) {
             Codecs.decompress(codec, body, page.decompressed, size);

@@ -14,7 +14,7 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
-public final class PageStream {
+public final class PageStream implements Pages {
     private static final int MAX_HEADER_BYTES = 16 << 20;
     /** The most that zstd can achieve. Of the other codecs only Brotli can do better. */
     private static final long MAX_COMPRESSION_RATIO = 1 << 15;
@@ -39,10 +39,12 @@ public final class PageStream {
         this.page = page;
     }
 
+    @Override
     public Page page() {
         return page;
     }
 
+    @Override
     public Chunk chunk() {
         return chunk;
     }
@@ -61,30 +63,60 @@ public final class PageStream {
         return dictionary;
     }
 
-    /** Decodes the next page that has values, or returns false at the end of the window. */
+    @Override
     public boolean next() {
-        while (window.remaining() > 0
-                && !(rowsBefore == chunk.rows() && chunk.leaf().maxRepetition() == 0)) {
-            pageStart = window.position();
+        return nextFrom(0);
+    }
+
+    /** As {@link #next}, but passes over the pages that end before this row. Only a flat column's headers show that. */
+    public boolean nextFrom(int row) {
+        while (hasHeader()) {
             PageHeader header = readHeader();
+            int entries = row > rowsBefore ? PageDecoder.entries(header) : 0;
+            if (entries > 0 && rowsBefore + entries <= row) {
+                passOver(header);
+                continue;
+            }
             ByteBuffer body = readBody(header);
             HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
             if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body))) {
-                rowsBefore += page.rowsStarted();
-                if (rowsBefore > chunk.rows()) {
-                    throw damaged("it has more rows than its footer says", null);
-                }
+                addRows(page.rowsStarted());
                 return true;
             }
         }
         return false;
     }
 
+    /** Reads only the header of a flat column's next page, and returns the length of its body, or -1 at the end. */
+    public int skip() {
+        return hasHeader() ? passOver(readHeader()) : -1;
+    }
+
+    @Override
     public DamagedObjectException damaged(String problem, @Nullable Throwable cause) {
         return window.file().damaged(chunk.leaf(), problem, cause);
     }
 
-    private PageHeader readHeader() {
+    private boolean hasHeader() {
+        return window.remaining() > 0
+                && !(rowsBefore == chunk.rows() && chunk.leaf().maxRepetition() == 0);
+    }
+
+    private int passOver(PageHeader header) {
+        window.advance(header.getCompressed_page_size());
+        addRows(PageDecoder.entries(header));
+        return header.getCompressed_page_size();
+    }
+
+    private void addRows(int rows) {
+        rowsBefore += rows;
+        if (rows < 0 || rowsBefore > chunk.rows()) {
+            throw damaged("it has more rows than its footer says", null);
+        }
+    }
+
+    PageHeader readHeader() {
+        pageStart = window.position();
         // A header does not state its length, so one that fails to parse may just be cut off by the window.
         for (int wanted = 1; ; ) {
             ByteBuffer view = window.view(wanted);
@@ -105,11 +137,12 @@ public final class PageStream {
                 throw damagedPage("is not the one that was written there", null);
             }
             window.advance(length);
+            checkSizes(header);
             return header;
         }
     }
 
-    private ByteBuffer readBody(PageHeader header) {
+    private void checkSizes(PageHeader header) {
         int length = header.getCompressed_page_size();
         int decompressed = header.getUncompressed_page_size();
         boolean plausible = length >= 0
@@ -120,6 +153,10 @@ public final class PageStream {
         if (!plausible) {
             throw damagedPage("has an impossible size", null);
         }
+    }
+
+    private ByteBuffer readBody(PageHeader header) {
+        int length = header.getCompressed_page_size();
         page.storedMemory.reach(length);
         ByteBuffer body = window.view(length);
         window.advance(length);

@@ -9,12 +9,14 @@ public final class Window {
 
     private final StoredFile file;
     private final long end;
-    private final int readBytes;
+    private int readBytes;
     private byte[] bytes;
     private int offset;
     private int limit;
     private long position;
-    private boolean ownsBytes;
+    // The part of the array that later reads may overwrite.
+    private int home;
+    private int capacity;
 
     /** @param loaded the range's first bytes, which may share an array with other windows; later reads are as long */
     public Window(StoredFile file, long start, long end, ByteBuffer loaded) {
@@ -25,6 +27,18 @@ public final class Window {
         this.offset = loaded.position();
         this.limit = loaded.limit();
         this.readBytes = Math.max(LEAST_READ_BYTES, loaded.remaining());
+    }
+
+    /** Lets later reads take the place of the first bytes. Call it before any view. */
+    public Window overwritingLoaded() {
+        home = offset;
+        capacity = limit - offset;
+        return this;
+    }
+
+    /** Sets how much a later read takes at least. */
+    public void readInStepsOf(int bytes) {
+        readBytes = bytes;
     }
 
     StoredFile file() {
@@ -44,20 +58,24 @@ public final class Window {
         int held = limit - offset;
         if (held < length) {
             int wanted = (int) Math.min(remaining(), Math.max(length, readBytes));
-            byte[] target = ownsBytes && bytes.length >= wanted ? bytes : new byte[wanted];
-            System.arraycopy(bytes, offset, target, 0, held);
-            file.read(position + held, target, held, wanted - held);
+            byte[] target = bytes;
+            if (capacity < wanted) {
+                target = new byte[wanted];
+                home = 0;
+                capacity = wanted;
+            }
+            System.arraycopy(bytes, offset, target, home, held);
+            file.read(position + held, target, home + held, wanted - held);
             bytes = target;
-            ownsBytes = true;
-            offset = 0;
-            limit = wanted;
+            offset = home;
+            limit = home + wanted;
         }
         return ByteBuffer.wrap(bytes, offset, limit - offset);
     }
 
-    /** Moves past bytes that are visible. */
+    /** Moves past bytes, and never reads those that are not visible yet. */
     void advance(int length) {
-        offset += length;
+        offset += Math.min(length, limit - offset);
         position += length;
     }
 }

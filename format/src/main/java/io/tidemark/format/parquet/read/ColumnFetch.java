@@ -4,20 +4,24 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Origin;
 import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.page.LongPage;
 import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageMap;
 import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.Pages;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.page.Window;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One chunk's share of a fetch, in the steps between which all the chunks' reads go out together. */
 final class ColumnFetch {
     /** Below this, finding the page costs more than reading them all. */
     private static final int WHOLE_CHUNK_BYTES = 8 << 10;
-
-    private static final int SCAN_WINDOW_BYTES = 4 << 20;
 
     private static final int FEW_ROWS_PER_PAGE = 8;
 
@@ -26,16 +30,46 @@ final class ColumnFetch {
 
     private record DictionaryKey(Origin origin, long chunkStart) implements CacheKey {}
 
+    private record MapKey(Origin origin, long pageStart) implements CacheKey {}
+
+    /** A span of the page index that has wanted rows. */
+    private static final class Span {
+        final LongPage.Extent extent;
+        final int firstRow;
+        List<RangeReads.Range> reads = List.of();
+        /** Whether the first read begins at the span's start. */
+        boolean readFromStart = true;
+
+        @Nullable
+        LongPage longPage;
+
+        @Nullable
+        Pages picked;
+
+        Span(PageIndex pages, int number) {
+            firstRow = pages.firstRows()[number];
+            extent = new LongPage.Extent(
+                    pages.starts()[number], pages.starts()[number + 1], pages.firstRows()[number + 1] - firstRow);
+        }
+
+        int endRow() {
+            return firstRow + extent.rows();
+        }
+    }
+
     private final OpenFile file;
     private final Chunk chunk;
+    private final Allowance memory;
     private final IndexKey key;
     private final Page page;
-    private final Deque<RangeReads.Range> spans = new ArrayDeque<>();
+    private final Deque<Span> spans = new ArrayDeque<>();
     private RangeReads.@Nullable Range indexBytes;
     private RangeReads.@Nullable Range dictionaryBytes;
     private @Nullable PageIndex index;
     private @Nullable PlainValues dictionary;
     private @Nullable Cursor cursor;
+    private boolean dictionaryRequested;
+    private boolean hasOnlyWantedRows;
     private int nextRow;
     private int spanEndRow;
 
@@ -43,6 +77,7 @@ final class ColumnFetch {
         this.page = new Page(memory);
         this.file = file;
         this.chunk = chunk;
+        this.memory = memory;
         this.key = new IndexKey(file.origin(), chunk.start());
     }
 
@@ -67,39 +102,98 @@ final class ColumnFetch {
 
     void requestPages(int[] rows, RangeReads reads) {
         PageIndex pages = index();
-        if (pages.starts()[0] > chunk.start()) {
-            dictionary = file.cache().ifPresent(dictionaryKey());
-            dictionaryBytes = dictionary == null ? reads.add(chunk.start(), pages.starts()[0]) : null;
-        }
         page.expectFewReads(
                 chunk.leaf().maxRepetition() == 0 && rows.length <= FEW_ROWS_PER_PAGE * (pages.starts().length - 1));
-        int endRow = 0;
-        for (int row : rows) {
-            if (row >= endRow) {
-                int span = pages.spanOf(row);
-                spans.add(reads.add(pages.starts()[span], pages.starts()[span + 1]));
-                endRow = pages.firstRows()[span + 1];
+        for (int first = 0, next = 0; first < rows.length; first = next) {
+            Span span = new Span(pages, pages.spanOf(rows[first]));
+            while (next < rows.length && rows[next] < span.endRow()) {
+                next++;
             }
+            request(span, rows, first, next, reads);
+            spans.add(span);
         }
+    }
+
+    /** Whether {@link #pickFromLongPages} is worth a thread of its own. */
+    boolean explores() {
+        return spans.stream().anyMatch(span -> span.longPage != null && span.longPage.explores());
+    }
+
+    ColumnFetch pickFromLongPages() {
+        spans.forEach(this::pick);
+        return this;
     }
 
     /** A cursor at the next of the requested rows, which the caller then reads. */
     Cursor seek(int row) {
         if (cursor == null || row >= spanEndRow) {
-            PageIndex pages = index();
-            int span = pages.spanOf(row);
-            nextRow = pages.firstRows()[span];
-            spanEndRow = pages.firstRows()[span + 1];
-            Window window = new Window(
-                    file.stored(),
-                    pages.starts()[span],
-                    pages.starts()[span + 1],
-                    spans.remove().bytes());
-            cursor = new Cursor(new PageStream(chunk, window, nextRow, dictionary(), page));
+            Span span = spans.remove();
+            pick(span);
+            nextRow = span.firstRow;
+            spanEndRow = span.endRow();
+            hasOnlyWantedRows = span.picked != null;
+            cursor = new Cursor(span.picked != null ? span.picked : whole(span));
         }
-        cursor.skipRows(row - nextRow);
+        cursor.skipRows(hasOnlyWantedRows ? 0 : row - nextRow);
         nextRow = row + 1;
         return cursor;
+    }
+
+    private void request(Span span, int[] rows, int from, int to, RangeReads reads) {
+        LongPage.Extent extent = span.extent;
+        boolean mayBeLong = LongPage.mayBe(chunk, extent.end() - extent.start());
+        PageMap map = mayBeLong ? file.cache().ifPresent(mapKey(span)) : null;
+        if (!mayBeLong || (map != null && map.unsuited())) {
+            requestDictionary(reads);
+            span.reads = List.of(reads.add(extent.start(), extent.end()));
+            return;
+        }
+        if (map == null && chunk.indexLength() > 0) {
+            // Finding out later that the page needs it would add a third round to a fetch of two.
+            requestDictionary(reads);
+        }
+        int[] wanted = Arrays.stream(rows, from, to)
+                .map(row -> row - span.firstRow)
+                .distinct()
+                .toArray();
+        span.longPage = new LongPage(file.stored(), chunk, extent, wanted, map);
+        span.readFromStart = map == null;
+        span.reads = span.longPage.firstReads().stream()
+                .map(slice -> reads.add(slice.offset(), slice.offset() + slice.length()))
+                .toList();
+    }
+
+    private void pick(Span span) {
+        LongPage longPage = span.longPage;
+        if (longPage == null) {
+            return;
+        }
+        span.longPage = null;
+        span.picked =
+                longPage.pick(span.reads.stream().map(RangeReads.Range::bytes).toList(), memory);
+        PageMap map = longPage.learnt();
+        if (map != null) {
+            file.cache().put(mapKey(span), map, map.sizeInBytes());
+        }
+    }
+
+    private Pages whole(Span span) {
+        ByteBuffer first = span.readFromStart ? span.reads.get(0).bytes() : ByteBuffer.allocate(0);
+        Window window = new Window(file.stored(), span.extent.start(), span.extent.end(), first);
+        return new PageStream(chunk, window, span.firstRow, dictionary(), page);
+    }
+
+    private void requestDictionary(RangeReads reads) {
+        long firstPage = index().starts()[0];
+        if (!dictionaryRequested && firstPage > chunk.start()) {
+            dictionary = file.cache().ifPresent(dictionaryKey());
+            dictionaryBytes = dictionary == null ? reads.add(chunk.start(), firstPage) : null;
+        }
+        dictionaryRequested = true;
+    }
+
+    private MapKey mapKey(Span span) {
+        return new MapKey(file.origin(), span.extent.start());
     }
 
     private DictionaryKey dictionaryKey() {
@@ -108,11 +202,16 @@ final class ColumnFetch {
 
     private PageIndex loadIndex() {
         return indexBytes == null
-                ? PageIndex.scan(file.stored(), chunk, SCAN_WINDOW_BYTES)
+                ? PageIndex.scan(file.stored(), chunk)
                 : PageIndex.decode(file.stored(), chunk, indexBytes.bytes());
     }
 
     private @Nullable PlainValues dictionary() {
+        if (!dictionaryRequested) {
+            RangeReads late = new RangeReads(file);
+            requestDictionary(late);
+            late.readAsExcerpt();
+        }
         if (dictionary == null && dictionaryBytes != null) {
             Window window = new Window(file.stored(), chunk.start(), index().starts()[0], dictionaryBytes.bytes());
             PageStream stream = new PageStream(chunk, window, 0, null, page);

@@ -2,20 +2,20 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.page.Page;
-import io.tidemark.format.parquet.page.PageStream;
+import io.tidemark.format.parquet.page.Pages;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the entries of one stored column across its pages. */
 final class Cursor {
-    private final PageStream pages;
+    private final Pages pages;
     private final Page page;
     private int entry;
     private int value;
     private int count;
 
-    Cursor(PageStream pages) {
+    Cursor(Pages pages) {
         this.pages = pages;
         this.page = pages.page();
     }
@@ -91,7 +91,7 @@ final class Cursor {
         return pages.damaged(problem, null);
     }
 
-    static DamagedObjectException unfit(PageStream pages, RuntimeException cause) {
+    static DamagedObjectException unfit(Pages pages, RuntimeException cause) {
         return pages.damaged("a value does not fit the table's type: " + cause.getMessage(), cause);
     }
 

@@ -30,6 +30,7 @@ final class GroupScan {
     private final Deque<Loaded> loaded = new ArrayDeque<>();
     private List<byte[]> buffers = List.of();
     private int nextGroup;
+    private int endRow = Integer.MAX_VALUE;
 
     GroupScan(OpenFile file, Projection projection, Allowance memory) {
         this.bufferMemory = new HighWater(memory);
@@ -39,14 +40,15 @@ final class GroupScan {
     }
 
     boolean hasNext() {
-        return !loaded.isEmpty() || nextGroup < file.footer().groups().size();
+        return !loaded.isEmpty() || (nextGroup < file.footer().groups().size() && file.footer().groups().get(nextGroup).firstRow() < endRow);
     }
 
-    /** Passes over the groups that end before a row, and returns how many rows they have. Call it before any read. */
-    int skipTo(int row) {
+    /** Leaves out the groups that have none of these rows, and returns the first row of the first that is left. */
+    int keepTo(int from, int to) {
+        endRow = to;
         List<Group> groups = file.footer().groups();
         int skipped = 0;
-        while (nextGroup < groups.size() && skipped + groups.get(nextGroup).rows() <= row) {
+        while (nextGroup < groups.size() && skipped + groups.get(nextGroup).rows() <= from) {
             skipped += groups.get(nextGroup++).rows();
         }
         return skipped;
@@ -66,7 +68,7 @@ final class GroupScan {
                     chunk.start(),
                     chunk.end(),
                     next.windows().get(i).bytes());
-            streams.add(new PageStream(chunk, window, 0, null, pages.get(i)));
+            streams.add(new PageStream(chunk, window.overwritingLoaded(), 0, null, pages.get(i)));
         }
         return new OpenGroup(next.group().rows(), streams);
     }
@@ -90,6 +92,11 @@ final class GroupScan {
 
     /** Spoils the streams that have been opened, and lets others use their memory. */
     void release() {
+        pages.forEach(Page::release);
+        releaseBuffers();
+    }
+
+    private void releaseBuffers() {
         buffers.forEach(Buffers::giveBack);
         buffers = List.of();
     }
@@ -104,7 +111,7 @@ final class GroupScan {
                     .map(leaf -> group.chunks().get(leaf.index()))
                     .toList();
             bytes += chunks.stream().mapToLong(Chunk::length).sum();
-            if (bytes > BUFFER_BYTES && !batch.isEmpty()) {
+            if ((bytes > BUFFER_BYTES || group.firstRow() >= endRow) && !batch.isEmpty()) {
                 break;
             }
             // A group that is too large gets the same share of each chunk, so that all run out at about the same row.
@@ -116,7 +123,7 @@ final class GroupScan {
                             .toList()));
         }
         bufferMemory.reach(Math.min(bytes, BUFFER_BYTES));
-        release();
+        releaseBuffers();
         buffers = reads.readInBulk(Buffers::take);
         loaded.addAll(batch);
         nextGroup += batch.size();

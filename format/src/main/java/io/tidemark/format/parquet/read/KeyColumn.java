@@ -37,18 +37,19 @@ final class KeyColumn {
         }
     }
 
-    void start(GroupScan.OpenGroup group) {
+    void start(GroupScan.OpenGroup group, int row) {
         if (reader instanceof FieldReader.Flat flat) {
             pages = group.columns().get(flat.cursor());
-            entry = 0;
-            count = 0;
+            nextPage(pages, flat, row);
+            entry = row - (pages.rowsSeen() - count);
+            value = pages.page().valuesAmong(0, entry);
         }
     }
 
     /** How many rows can be encoded next: at least one, all from one page, and not far over the budget. */
     int available(int budgetBytes) {
         if (pages != null && entry == count) {
-            nextPage(pages, (FieldReader.Flat) reader);
+            nextPage(pages, (FieldReader.Flat) reader, 0);
         }
         int rows = pages == null ? Integer.MAX_VALUE : count - entry;
         // Plain values are no larger than their page, but a dictionary multiplies its entries.
@@ -101,8 +102,8 @@ final class KeyColumn {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void nextPage(PageStream stream, FieldReader.Flat flat) {
-        if (!stream.next()) {
+    private void nextPage(PageStream stream, FieldReader.Flat flat, int fromRow) {
+        if (!stream.nextFrom(fromRow)) {
             throw stream.damaged("it has fewer rows than its footer says", null);
         }
         Page page = stream.page();

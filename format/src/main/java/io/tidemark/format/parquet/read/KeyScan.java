@@ -5,7 +5,6 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -47,30 +46,18 @@ public final class KeyScan {
     }
 
     public void run(Consumer<KeyBatch> consumer) {
-        read(Integer.MAX_VALUE, consumer);
+        run(0, Integer.MAX_VALUE, consumer);
     }
 
-    /** Gives only the rows from one position up to another, and decodes only the groups that hold them. */
+    /** Gives only the rows from one position up to another, and decodes only the pages that hold them. */
     public void run(int from, int to, Consumer<KeyBatch> consumer) {
-        int[] position = {groups.skipTo(from)};
-        read(to - position[0], keys -> {
-            int first = Math.max(0, from - position[0]);
-            int end = Math.min(keys.count(), to - position[0]);
-            position[0] += keys.count();
-            if (first < end) {
-                consumer.accept(
-                        new KeyBatch(keys.bytes(), Arrays.copyOfRange(keys.offsets(), first, end + 1), end - first));
-            }
-        });
-    }
-
-    /** Reads whole groups until they have this many rows. */
-    private void read(int wantedRows, Consumer<KeyBatch> consumer) {
-        for (long done = 0; done < wantedRows && groups.hasNext(); ) {
+        for (int position = groups.keepTo(from, to); groups.hasNext(); ) {
             GroupScan.OpenGroup group = groups.next();
-            done += group.rows();
-            columns.forEach(column -> column.start(group));
-            for (int left = group.rows(); left > 0; ) {
+            int first = Math.max(0, from - position);
+            int end = Math.min(group.rows(), to - position);
+            position += group.rows();
+            columns.forEach(column -> column.start(group, first));
+            for (int left = end - first; left > 0; ) {
                 int rows = Math.min(left, BATCH_ROWS);
                 for (KeyColumn column : columns) {
                     rows = Math.min(rows, column.available(BATCH_BYTES));

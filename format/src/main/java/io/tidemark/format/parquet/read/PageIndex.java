@@ -20,6 +20,9 @@ import org.apache.parquet.format.Util;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PageIndex(long[] starts, int[] firstRows) {
+    private static final int HEADER_READ_BYTES = 2 << 10;
+    private static final int BULK_READ_BYTES = 1 << 20;
+
     /** One span, dictionary and all. */
     static PageIndex whole(Chunk chunk) {
         return new PageIndex(new long[] {chunk.start(), chunk.end()}, new int[] {0, chunk.rows()});
@@ -37,28 +40,45 @@ record PageIndex(long[] starts, int[] firstRows) {
         }
     }
 
-    /** For files with no offset index: reads the whole chunk once. */
-    static PageIndex scan(StoredFile file, Chunk chunk, int windowBytes) {
-        byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + windowBytes));
-        PageStream pages = new PageStream(
-                chunk,
-                new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)),
-                0,
-                null,
-                new Page(file.heapRoom()));
-        List<PageLocation> locations = new ArrayList<>();
-        for (int firstRow = 0; pages.next(); firstRow = pages.rowsSeen()) {
-            // Old writers let a row run on into the next page.
-            if (pages.page().repetition(0) == 0) {
-                locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
-            }
-        }
+    /** For files with no offset index. It goes to the chunk's end, since only their sum vouches for the pages' rows. */
+    static PageIndex scan(StoredFile file, Chunk chunk) {
+        Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
+        PageStream pages = new PageStream(chunk, window, 0, null, new Page(file.heapRoom()));
+        List<PageLocation> locations = chunk.leaf().maxRepetition() == 0
+                ? byHeaders(pages, window, file.store().distance().reads().maxGapBytes())
+                : byLevels(pages, window);
         if (pages.rowsSeen() != chunk.rows()
                 || locations.isEmpty()
                 || locations.get(0).getFirst_row_index() != 0) {
             throw pages.damaged("it has other rows than its footer says", null);
         }
         return of(chunk, locations);
+    }
+
+    private static List<PageLocation> byHeaders(PageStream pages, Window window, int worthSkippingBytes) {
+        List<PageLocation> locations = new ArrayList<>();
+        window.readInStepsOf(pages.chunk().length() <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
+        for (int firstRow = 0, length; (length = pages.skip()) >= 0; firstRow = pages.rowsSeen()) {
+            if (pages.rowsSeen() > firstRow) {
+                locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
+                // Going by the mean, because a few pages of dictionary ids often come before large ones.
+                long likelyLength = Math.max(length, pages.chunk().length() * (pages.rowsSeen() - firstRow) / pages.chunk().rows());
+                window.readInStepsOf(likelyLength <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
+            }
+        }
+        return locations;
+    }
+
+    private static List<PageLocation> byLevels(PageStream pages, Window window) {
+        List<PageLocation> locations = new ArrayList<>();
+        window.readInStepsOf(BULK_READ_BYTES);
+        for (int firstRow = 0; pages.next(); firstRow = pages.rowsSeen()) {
+            // Old writers let a row run on into the next page.
+            if (pages.page().repetition(0) == 0) {
+                locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
+            }
+        }
+        return locations;
     }
 
     int spanOf(int row) {

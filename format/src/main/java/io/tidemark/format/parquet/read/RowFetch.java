@@ -11,7 +11,7 @@ import java.util.List;
 /** Rows by position. With the footer cached this takes two rounds of parallel reads, and one once indexes are too. */
 public final class RowFetch {
     private static final int PARALLEL_GROUPS = 4;
-    private static final int PARALLEL_SCANS = 8;
+    private static final int PARALLEL_COLUMNS = 32;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Wanted(Group group, int[] rows) {}
@@ -68,11 +68,12 @@ public final class RowFetch {
         columns.forEach(column -> column.requestIndex(indexReads));
         indexReads.readAsExcerpt();
         file.scheduler()
-                .map(columns.stream().filter(ColumnFetch::needsScan).toList(), PARALLEL_SCANS, ColumnFetch::index);
+                .map(columns.stream().filter(ColumnFetch::needsScan).toList(), PARALLEL_COLUMNS, ColumnFetch::index);
 
         RangeReads pageReads = new RangeReads(file);
         columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
         pageReads.readAsExcerpt();
+        file.scheduler().map(columns.stream().filter(ColumnFetch::explores).toList(), PARALLEL_COLUMNS, ColumnFetch::pickFromLongPages);
         return assemble(columns, wanted.rows());
     }
 
