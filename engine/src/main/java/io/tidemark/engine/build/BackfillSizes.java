@@ -42,13 +42,20 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     }
 
     @Override
+    public long stepRows(long segmentRows, long rowsLeft) {
+        return pieceRows(segmentRows, rowsLeft);
+    }
+
+    @Override
     public int mostFiles(int files) {
         return Math.max(IndexTasks.FILES_PER_TASK, files / MAX_FAN);
     }
 
     @Override
     public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
-        return MergePlan.cuts(layout, pieces, ranges(segmentRows, pieces.size()));
+        // A range reads from each step of a file as from a piece.
+        int inputs = pieces.stream().mapToInt(piece -> Math.max(1, piece.shards().size())).sum();
+        return MergePlan.cuts(layout, pieces, ranges(segmentRows, inputs));
     }
 
     @Override

@@ -35,6 +35,12 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
         return Math.max(Math.min(wanted, allowed), segmentRows / MOST_PIECES);
     }
 
+    /** So many rows come in enough files to keep the slots busy. */
+    @Override
+    public long stepRows(long segmentRows, long rowsLeft) {
+        return Run.MAX_SORTED_ROWS;
+    }
+
     @Override
     public int mostFiles(int files) {
         return Math.max(IndexTasks.FILES_PER_TASK, files / USUAL_PIECES);

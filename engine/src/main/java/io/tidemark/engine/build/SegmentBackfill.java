@@ -31,8 +31,11 @@ final class SegmentBackfill {
 
     private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
 
-    /** {@code begun} is the run so far of a file that is sorted in steps. */
-    private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles) {}
+    /**
+     * @param begun the run so far of a file that is sorted in steps
+     * @param rowsLeft of this gap and all that follows it
+     */
+    private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles, long rowsLeft) {}
 
     private final Term term;
     private final Job job;
@@ -128,7 +131,7 @@ final class SegmentBackfill {
         for (Segment.Piece done : segment.pieces().values()) {
             divide(from, done.fromId(), segmentRows, gaps);
             if (done.partial()) {
-                gaps.add(new Gap(done.fromId(), done.toId(), done.run(), false));
+                gaps.add(new Gap(done.fromId(), done.toId(), done.run(), false, rowsFrom(done.fromId())));
             }
             from = done.toId();
         }
@@ -145,11 +148,11 @@ final class SegmentBackfill {
         long left = rowsFrom(fromId);
         Sizes sizes = sizes(segmentRows);
         int mostFiles = sizes.mostFiles(files.size());
-        long mostRowsAtOnce = steps.mostRowsAtOnce();
         long start = fromId;
         for (int next = 0; start < toId; ) {
             List<DataFile> group = Groups.firstOfRows(
                     files.subList(next, files.size()), sizes.pieceRows(segmentRows, left), mostFiles);
+            long mostRowsAtOnce = steps.mostRowsAtOnce(sizes.stepRows(segmentRows, left));
             // A file that is sorted in steps has a piece to itself.
             boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
             group = stepped
@@ -164,7 +167,7 @@ final class SegmentBackfill {
                     start,
                     end,
                     stepped ? new Run(new long[0], new int[0], List.of()) : null,
-                    group.size() > mostFiles / 2));
+                    group.size() > mostFiles / 2, left));
             left -= rows;
             start = end;
         }
@@ -172,7 +175,7 @@ final class SegmentBackfill {
 
     private CompletableFuture<Segment.Piece> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
         if (gap.begun() instanceof Run begun) {
-            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), group)
+            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row), group)
                     .thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
         }
         long rows = retainedRows(gap.fromId(), gap.toId());

@@ -24,6 +24,9 @@ sealed interface Sizes permits BackfillSizes, LargeSizes {
     /** @param rowsLeft those of this piece and all after it, later segments included */
     long pieceRows(long segmentRows, long rowsLeft);
 
+    /** A file of over twice this many rows is shared among tasks of about this size. */
+    long stepRows(long segmentRows, long rowsLeft);
+
     /** For one piece, of this many that are to be sorted. */
     int mostFiles(int files);
 

@@ -8,6 +8,8 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.commit.SharedInspection.Offer;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
@@ -19,7 +21,6 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 
 /**
  * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
@@ -55,13 +56,13 @@ final class FileParts {
 
     List<ParquetSource> inspect(List<String> files) {
         boolean inFolders = files.stream().allMatch(Locations::isFileUri);
-        SharedInspection shared = new SharedInspection(leader.term(), table.schema());
-        boolean sharing = shared.isWorthwhile(files);
+        SharedInspection shared = new SharedInspection(node, leader.term().board(), leader.term().state().id(), table.schema());
+        boolean sharing = shared.isWorthwhile(files.size());
         int parallelism =
                 inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : sharing ? PARALLEL_FOOTERS_BESIDE_WORKERS : PARALLEL_FOOTERS;
-        Function<List<String>, List<ParquetSource>> here =
-                some -> node.scheduler().map(some, parallelism, this::inspect);
-        return sharing ? shared.inspect(files, here) : here.apply(files);
+        return shared.inspect(
+                files.stream().map(file -> new Offer(file, Binding.BY_NAME)).toList(),
+                some -> node.scheduler().map(some, parallelism, file -> inspect(file.location())));
     }
 
     List<Part> withoutKeys(List<ParquetSource> sources) {

@@ -3,13 +3,12 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
-import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 
 /** Inspects some files of a large commit. */
-public record ReadFooters(Schema schema, List<String> files) implements Task<ReadFooters.Found> {
+public record ReadFooters(Schema schema, List<SharedInspection.Offer> files) implements Task<ReadFooters.Found> {
     private static final int PARALLEL_FILES = 8;
 
     /** @param sources none if any file failed. The server then reads them itself, and so the caller hears its own verdict. */
@@ -17,9 +16,8 @@ public record ReadFooters(Schema schema, List<String> files) implements Task<Rea
 
     @Override
     public Found run(NodeContext node) {
-        ParquetFiles parquet = node.parquet();
         try {
-            return new Found(node.scheduler().map(files, PARALLEL_FILES, file -> parquet.inspect(file, schema)));
+            return new Found(node.scheduler().map(files, PARALLEL_FILES, file -> file.inspect(node, schema)));
         } catch (TidemarkException unusable) {
             return new Found(List.of());
         }

@@ -1,10 +1,12 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
@@ -14,28 +16,44 @@ import java.util.function.Function;
 
 /**
  * Shares the inspection of a large commit's files with the workers. They take groups of files from the front and the server
- * from the back, so a commit never waits for workers that are busy, lost or unable to read its files.
+ * from the back, so a commit never waits for workers that are busy, lost or unable to read its files. An inspection reads
+ * the footer, and whole columns where that cannot vouch for them, as for Spark's timestamps.
  */
-record SharedInspection(Term term, Schema schema) {
-    private static final int LEAST_FILES = 1024;
+public record SharedInspection(NodeContext node, TaskBoard board, String tableId, Schema schema) {
+    private static final int LEAST_FILES = 256;
     private static final int TASKS_PER_SLOT = 4;
-    private static final int LEAST_FILES_PER_TASK = 64;
+    private static final int LEAST_FILES_PER_TASK = 32;
     private static final int MOST_FILES_PER_TASK = 512;
 
-    boolean isWorthwhile(List<String> files) {
-        return files.size() >= LEAST_FILES && term.board().slots() > 0;
+    /** A file, and how its fields are to map to the table's columns. */
+    public record Offer(String location, Binding binding) {
+        ParquetSource inspect(NodeContext node, Schema schema) {
+            return node.parquet().inspect(location, schema, binding);
+        }
+    }
+
+    /** Returns the files in their order, or throws what this server finds wrong with one. */
+    public List<ParquetSource> inspect(List<Offer> files, int parallelism) {
+        return inspect(files, some -> node.scheduler().map(some, parallelism, file -> file.inspect(node, schema)));
+    }
+
+    boolean isWorthwhile(int files) {
+        return files >= LEAST_FILES && board.slots() > 0;
     }
 
     /** @param here inspects files on this server */
-    List<ParquetSource> inspect(List<String> files, Function<List<String>, List<ParquetSource>> here) {
+    List<ParquetSource> inspect(List<Offer> files, Function<List<Offer>, List<ParquetSource>> here) {
+        if (!isWorthwhile(files.size())) {
+            return here.apply(files);
+        }
         int perTask = Math.clamp(
-                files.size() / (TASKS_PER_SLOT * Math.max(1, term.board().slots())),
+                files.size() / (TASKS_PER_SLOT * Math.max(1, board.slots())),
                 LEAST_FILES_PER_TASK,
                 MOST_FILES_PER_TASK);
-        List<List<String>> groups = Groups.ofSize(files, perTask);
+        List<List<Offer>> groups = Groups.ofSize(files, perTask);
         TaskGroup group = new TaskGroup(Lane.BUILD, true);
         List<CompletableFuture<Result>> tasks = groups.stream()
-                .map(some -> term.board().submit(term.state().id(), new ReadFooters(schema, some), group, null))
+                .map(some -> board.submit(tableId, new ReadFooters(schema, some), group, null))
                 .toList();
         try {
             List<List<ParquetSource>> found = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ImportPolicy;
@@ -64,14 +65,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             return commit;
         }
         ParquetFiles parquet = context.parquet();
-        List<ParquetSource> sources = context.scheduler()
-                .map(
-                        files,
-                        PARALLEL_READS,
-                        file -> parquet.inspect(
-                                file,
-                                table.schema(),
-                                PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
+        List<SharedInspection.Offer> offers = context.scheduler().map(files, PARALLEL_READS,
+                file -> new SharedInspection.Offer(file, PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
+        List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, PARALLEL_READS);
         declare(table, sources);
         return new Commit(
                 commit.requestId(),

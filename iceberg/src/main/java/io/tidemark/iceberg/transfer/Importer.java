@@ -10,7 +10,7 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.PathColumns;
-import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
@@ -31,7 +31,7 @@ import java.util.TreeMap;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a table of existing files, reading only their footers and deletes. It appears whole, or not at all. */
+/** Makes a table of existing files, which it inspects and never copies. It appears whole, or not at all. */
 public final class Importer {
     static final int PARALLEL_READS = 32;
 
@@ -78,16 +78,16 @@ public final class Importer {
     }
 
     private Commit commitOf(TableHeader table, List<ForeignTable.File> files) {
-        ParquetFiles parquet = context.parquet();
-        List<ParquetSource> sources = context.scheduler().map(files, PARALLEL_READS, file -> {
-            ParquetSource source = parquet.inspect(file.location(), table.schema(), file.binding());
+        List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
+                .inspect(files.stream().map(file -> new SharedInspection.Offer(file.location(), file.binding())).toList(), PARALLEL_READS);
+        for (int i = 0; i < files.size(); i++) {
+            ForeignTable.File file = files.get(i);
             if (!file.deleted().isEmpty()
-                    && Integer.toUnsignedLong(file.deleted().last()) >= source.rows()) {
+                    && Integer.toUnsignedLong(file.deleted().last()) >= sources.get(i).rows()) {
                 throw ErrorCode.INVALID.error(
                         "Cannot import " + file.location() + ": a delete names a row that it does not have");
             }
-            return source;
-        });
+        }
         CatalogFiles.Deleted deleted = storeVectors(table, files);
         // An incremental reader would take an append's rows without its deletes.
         SnapshotTerms terms = deleted == null
