@@ -8,9 +8,12 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import duckdb
-from pyspark.sql import SparkSession
+
+if TYPE_CHECKING:
+    from pyspark.sql import SparkSession
 
 KEY = "shipment_id"
 POSTCODE = "recipient_postcode"
@@ -47,7 +50,9 @@ def time_duckdb(files: Path, scratch: Path, cores: int) -> dict[str, float]:
         }
 
 
-def start_spark(hudi_jar: Path, scratch: Path, cores: int) -> SparkSession:
+def start_spark(hudi_jar: Path, scratch: Path, cores: int) -> "SparkSession":
+    from pyspark.sql import SparkSession
+
     settings = {
         "spark.driver.extraClassPath": hudi_jar.resolve(),
         "spark.driver.memory": f"{HEAP_GB}g",
@@ -70,7 +75,7 @@ def start_spark(hudi_jar: Path, scratch: Path, cores: int) -> SparkSession:
     return spark
 
 
-def time_hudi(spark: SparkSession, files: Path, table: Path) -> dict[str, float]:
+def time_hudi(spark: "SparkSession", files: Path, table: Path) -> dict[str, float]:
     """Loading the table is not timed. Hudi's secondary index needs its record index, so that comes first."""
     load = {
         "hoodie.table.name": table.name,

@@ -26,9 +26,12 @@ def with_pyarrow(files: list[Path], target: Path) -> None:
 def with_duckdb(files: list[Path], target: Path) -> None:
     import duckdb
 
-    with duckdb.connect(config={"threads": CORES}) as database:
-        for file in files:
+    def rewrite(file: Path) -> None:
+        with duckdb.connect() as database:
             database.read_parquet(str(file)).write_parquet(str(target / file.name))
+
+    with ThreadPoolExecutor(CORES) as pool:
+        list(pool.map(rewrite, files))
 
 
 def with_spark(files: list[Path], target: Path) -> None:
