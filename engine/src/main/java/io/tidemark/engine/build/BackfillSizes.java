@@ -54,7 +54,9 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     @Override
     public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
         // A range reads from each step of a file as from a piece.
-        int inputs = pieces.stream().mapToInt(piece -> Math.max(1, piece.shards().size())).sum();
+        int inputs = pieces.stream()
+                .mapToInt(piece -> Math.max(1, piece.shards().size()))
+                .sum();
         return MergePlan.cuts(layout, pieces, ranges(segmentRows, inputs));
     }
 

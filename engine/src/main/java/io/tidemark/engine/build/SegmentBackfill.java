@@ -167,7 +167,8 @@ final class SegmentBackfill {
                     start,
                     end,
                     stepped ? new Run(new long[0], new int[0], List.of()) : null,
-                    group.size() > mostFiles / 2, left));
+                    group.size() > mostFiles / 2,
+                    left));
             left -= rows;
             start = end;
         }
@@ -175,7 +176,11 @@ final class SegmentBackfill {
 
     private CompletableFuture<Segment.Piece> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
         if (gap.begun() instanceof Run begun) {
-            return steps.finish(segment.fromId(), new Segment.Piece(gap.fromId(), gap.toId(), begun, true), row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row), group)
+            return steps.finish(
+                            segment.fromId(),
+                            new Segment.Piece(gap.fromId(), gap.toId(), begun, true),
+                            row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row),
+                            group)
                     .thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
         }
         long rows = retainedRows(gap.fromId(), gap.toId());

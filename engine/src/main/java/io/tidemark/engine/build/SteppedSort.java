@@ -36,7 +36,8 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
      *
      * @param wantedStepRows for a step that starts at a row of the file, unless the build is throttled
      */
-    CompletableFuture<Run> finish(long segment, Segment.Piece begun, LongUnaryOperator wantedStepRows, TaskGroup group) {
+    CompletableFuture<Run> finish(
+            long segment, Segment.Piece begun, LongUnaryOperator wantedStepRows, TaskGroup group) {
         DataFile file = term.state()
                 .retainedFiles(begun.fromId(), begun.toId())
                 .findFirst()

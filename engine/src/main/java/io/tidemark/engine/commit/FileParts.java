@@ -7,8 +7,8 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Leadership;
-import io.tidemark.engine.task.Output;
 import io.tidemark.engine.commit.SharedInspection.Offer;
+import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.KeysRef;
@@ -56,7 +56,8 @@ final class FileParts {
 
     List<ParquetSource> inspect(List<String> files) {
         boolean inFolders = files.stream().allMatch(Locations::isFileUri);
-        SharedInspection shared = new SharedInspection(node, leader.term().board(), leader.term().state().id(), table.schema());
+        SharedInspection shared = new SharedInspection(
+                node, leader.term().board(), leader.term().state().id(), table.schema());
         boolean sharing = shared.isWorthwhile(files.size());
         int parallelism =
                 inFolders ? PARALLEL_FOOTERS_IN_FOLDERS : sharing ? PARALLEL_FOOTERS_BESIDE_WORKERS : PARALLEL_FOOTERS;

@@ -65,9 +65,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             return commit;
         }
         ParquetFiles parquet = context.parquet();
-        List<SharedInspection.Offer> offers = context.scheduler().map(files, PARALLEL_READS,
-                file -> new SharedInspection.Offer(file, PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
-        List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, PARALLEL_READS);
+        List<SharedInspection.Offer> offers = context.scheduler()
+                .map(
+                        files,
+                        PARALLEL_READS,
+                        file -> new SharedInspection.Offer(
+                                file, PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
+        List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
+                .inspect(offers, PARALLEL_READS);
         declare(table, sources);
         return new Commit(
                 commit.requestId(),

@@ -93,7 +93,9 @@ class SharedWorkTest {
         server.execute("t", new CreateIndex(new IndexPlanned("i", "i", List.of("n"), null, 0)));
 
         await().atMost(PATIENCE).until(() -> !server.index("t", "i").building());
-        assertThat(readsOfData.get()).as("one for each task, and one for the footer").isGreaterThan(2 * SLOTS);
+        assertThat(readsOfData.get())
+                .as("one for each task, and one for the footer")
+                .isGreaterThan(2 * SLOTS);
         assertThat(server.reader("t").verify("i", null).exact()).isTrue();
     }
 

@@ -128,7 +128,11 @@ final class ValueCheck {
     private static boolean isOrdinaryInt96(byte[] bytes, int start) {
         long nanos = LittleEndian.getLong(bytes, start);
         int day = LittleEndian.getInt(bytes, start + Long.BYTES);
-        return day >= FIRST_ORDINARY_DAY && day <= LAST_ORDINARY_DAY && nanos >= 0 && nanos < NANOS_PER_DAY && nanos % 1000 == 0;
+        return day >= FIRST_ORDINARY_DAY
+                && day <= LAST_ORDINARY_DAY
+                && nanos >= 0
+                && nanos < NANOS_PER_DAY
+                && nanos % 1000 == 0;
     }
 
     /** Whether a value may not fit although the least and the greatest do. */

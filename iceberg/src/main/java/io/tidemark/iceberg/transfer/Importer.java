@@ -9,8 +9,8 @@ import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
-import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
@@ -79,11 +79,16 @@ public final class Importer {
 
     private Commit commitOf(TableHeader table, List<ForeignTable.File> files) {
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
-                .inspect(files.stream().map(file -> new SharedInspection.Offer(file.location(), file.binding())).toList(), PARALLEL_READS);
+                .inspect(
+                        files.stream()
+                                .map(file -> new SharedInspection.Offer(file.location(), file.binding()))
+                                .toList(),
+                        PARALLEL_READS);
         for (int i = 0; i < files.size(); i++) {
             ForeignTable.File file = files.get(i);
             if (!file.deleted().isEmpty()
-                    && Integer.toUnsignedLong(file.deleted().last()) >= sources.get(i).rows()) {
+                    && Integer.toUnsignedLong(file.deleted().last())
+                            >= sources.get(i).rows()) {
                 throw ErrorCode.INVALID.error(
                         "Cannot import " + file.location() + ": a delete names a row that it does not have");
             }

@@ -96,7 +96,9 @@ public final class LongPage {
 
     /** Whether {@link #pick} may have to wait for the store, or has more than a few blocks to decompress. */
     public boolean explores() {
-        return known == null || stretches.stream().anyMatch(stretch -> stretch.lastValue() >= lastMark().value());
+        return known == null
+                || stretches.stream()
+                        .anyMatch(stretch -> stretch.lastValue() >= lastMark().value());
     }
 
     /** The rows as a page of their own, or null if the page must be decoded whole. It leaves the bytes as they are. */
@@ -126,7 +128,8 @@ public final class LongPage {
                             .end()
                     : map.end();
             long likelyEnd = mapped ? end : Math.min(end, Math.max(likelyEnd(), start + PageBytes.LEAST_READ_BYTES));
-            if (!stretches.isEmpty() && start <= stretches.get(stretches.size() - 1).end()) {
+            if (!stretches.isEmpty()
+                    && start <= stretches.get(stretches.size() - 1).end()) {
                 Stretch joined = stretches.remove(stretches.size() - 1);
                 from = joined.from();
                 start = joined.start();
@@ -141,10 +144,16 @@ public final class LongPage {
             Stretch stretch = stretches.get(i);
             Window window = new Window(file, stretch.start(), stretch.end(), firstBytes.get(i));
             try (PageBytes bytes = new PageBytes(
-                    chunk, window, map.size(), stretch.end(), blocks, stretch.from().at())) {
+                    chunk,
+                    window,
+                    map.size(),
+                    stretch.end(),
+                    blocks,
+                    stretch.from().at())) {
                 bytes.expectToReadTo(stretch.likelyEnd());
                 walk(bytes, stretch.from().value(), stretch.lastValue() + 1, picked);
-                if (stretch.lastValue() >= map.marks().get(map.marks().size() - 1).value()) {
+                if (stretch.lastValue()
+                        >= map.marks().get(map.marks().size() - 1).value()) {
                     stopAt(bytes, stretch.lastValue() + 1, map.nulls());
                     learnt = new PageMap(map.size(), map.end(), map.nulls(), blocks, marks);
                 }

@@ -40,7 +40,9 @@ final class PageDecoder {
         if (header.isSetData_page_header()) {
             return header.getData_page_header().getNum_values();
         }
-        return header.isSetData_page_header_v2() ? header.getData_page_header_v2().getNum_values() : 0;
+        return header.isSetData_page_header_v2()
+                ? header.getData_page_header_v2().getNum_values()
+                : 0;
     }
 
     /** The result shares no memory with the input, so it can be cached. */

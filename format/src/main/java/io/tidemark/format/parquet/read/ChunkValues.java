@@ -24,7 +24,11 @@ public final class ChunkValues {
         byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + READ_BYTES));
         Page page = new Page(file.heapRoom());
         PageStream pages = new PageStream(
-                chunk, new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)).overwritingLoaded(), 0, null, page);
+                chunk,
+                new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)).overwritingLoaded(),
+                0,
+                null,
+                page);
         boolean nulls = false;
         boolean dictionarySeen = false;
         while (pages.next()) {

@@ -17,6 +17,9 @@ import java.util.List;
 /** Opens the row groups in order, reading only the projected chunks, several groups at a time if they are small. */
 final class GroupScan {
     private static final long BUFFER_BYTES = 32 << 20;
+    /** Where reads are cheap, a larger buffer only costs fresh memory. This holds a page of DuckDB's UUIDs. */
+    private static final long NEAR_BYTES_PER_COLUMN = 6 << 20;
+
     private static final long LEAST_WINDOW_BYTES = 64 << 10;
 
     record OpenGroup(int rows, List<PageStream> columns) {}
@@ -27,6 +30,7 @@ final class GroupScan {
     private final List<Leaf> leaves;
     private final List<Page> pages;
     private final HighWater bufferMemory;
+    private final long bufferBytes;
     private final Deque<Loaded> loaded = new ArrayDeque<>();
     private List<byte[]> buffers = List.of();
     private int nextGroup;
@@ -37,10 +41,15 @@ final class GroupScan {
         this.file = file;
         this.leaves = projection.sources().stream().map(Projection.Source::leaf).toList();
         this.pages = leaves.stream().map(leaf -> new Page(memory)).toList();
+        this.bufferBytes = file.stored().store().distance().near()
+                ? Math.min(BUFFER_BYTES, NEAR_BYTES_PER_COLUMN * Math.max(1, leaves.size()))
+                : BUFFER_BYTES;
     }
 
     boolean hasNext() {
-        return !loaded.isEmpty() || (nextGroup < file.footer().groups().size() && file.footer().groups().get(nextGroup).firstRow() < endRow);
+        return !loaded.isEmpty()
+                || (nextGroup < file.footer().groups().size()
+                        && file.footer().groups().get(nextGroup).firstRow() < endRow);
     }
 
     /** Leaves out the groups that have none of these rows, and returns the first row of the first that is left. */
@@ -111,18 +120,18 @@ final class GroupScan {
                     .map(leaf -> group.chunks().get(leaf.index()))
                     .toList();
             bytes += chunks.stream().mapToLong(Chunk::length).sum();
-            if ((bytes > BUFFER_BYTES || group.firstRow() >= endRow) && !batch.isEmpty()) {
+            if ((bytes > bufferBytes || group.firstRow() >= endRow) && !batch.isEmpty()) {
                 break;
             }
             // A group that is too large gets the same share of each chunk, so that all run out at about the same row.
-            double share = Math.min(1, (double) BUFFER_BYTES / bytes);
+            double share = Math.min(1, (double) bufferBytes / bytes);
             batch.add(new Loaded(
                     group,
                     chunks.stream()
                             .map(chunk -> firstWindow(reads, chunk, share))
                             .toList()));
         }
-        bufferMemory.reach(Math.min(bytes, BUFFER_BYTES));
+        bufferMemory.reach(Math.min(bytes, bufferBytes));
         releaseBuffers();
         buffers = reads.readInBulk(Buffers::take);
         loaded.addAll(batch);

@@ -62,7 +62,11 @@ record PageIndex(long[] starts, int[] firstRows) {
             if (pages.rowsSeen() > firstRow) {
                 locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
                 // Going by the mean, because a few pages of dictionary ids often come before large ones.
-                long likelyLength = Math.max(length, pages.chunk().length() * (pages.rowsSeen() - firstRow) / pages.chunk().rows());
+                long likelyLength = Math.max(
+                        length,
+                        pages.chunk().length()
+                                * (pages.rowsSeen() - firstRow)
+                                / pages.chunk().rows());
                 window.readInStepsOf(likelyLength <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
             }
         }

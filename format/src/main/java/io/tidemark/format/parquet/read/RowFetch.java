@@ -73,7 +73,11 @@ public final class RowFetch {
         RangeReads pageReads = new RangeReads(file);
         columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
         pageReads.readAsExcerpt();
-        file.scheduler().map(columns.stream().filter(ColumnFetch::explores).toList(), PARALLEL_COLUMNS, ColumnFetch::pickFromLongPages);
+        file.scheduler()
+                .map(
+                        columns.stream().filter(ColumnFetch::explores).toList(),
+                        PARALLEL_COLUMNS,
+                        ColumnFetch::pickFromLongPages);
         return assemble(columns, wanted.rows());
     }
 
