@@ -1,6 +1,5 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -9,7 +8,10 @@ import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.change.ShardsDamaged;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -61,10 +63,29 @@ public final class IndexTasks {
         return runs.stream().mapToLong(Run::coveredRowCount).sum();
     }
 
-    /** Warns only once the record stands: a deposed sequencer also misses runs that its successor has rightly deleted. */
-    public static void discard(Term term, long index, long run, DamagedObjectException damage) {
-        term.record(new RunDiscarded(index, run));
-        LOG.warn("Rebuilding a run from the data. {}", damage.getMessage());
+    /**
+     * Has a small run that lies in the object discarded, and the shard of a large one repaired. Returns whether there is such a
+     * run. It warns only once the record stands: a deposed sequencer also misses runs that its successor has rightly deleted.
+     */
+    public static boolean reportDamage(Term term, long indexId, String location) {
+        Index index = term.state().indexes().get(indexId);
+        List<StoredRun> harmed = index == null
+                ? List.of()
+                : index.coverage().runs().values().stream()
+                        .filter(stored -> holds(stored.run(), location))
+                        .toList();
+        for (StoredRun stored : harmed) {
+            if (!stored.damaged().contains(location)) {
+                boolean large = stored.run().shards().size() > 1
+                        && stored.run().rows() > term.settings().taskRows();
+                term.record(
+                        large
+                                ? new ShardsDamaged(indexId, stored.id(), List.of(location))
+                                : new RunDiscarded(indexId, stored.id()));
+                LOG.warn("Cannot read {}, so its entries are being rebuilt from the data", location);
+            }
+        }
+        return !harmed.isEmpty();
     }
 
     public static boolean holds(Run run, String location) {

@@ -20,7 +20,7 @@ final class AbandonedFiles {
         this.scheduler = scheduler;
     }
 
-    /** Those of a whole listing of the folder that have gone uncommitted for as long as an upload may. */
+    /** Those of a listing of all uncommitted files that have gone uncommitted for as long as an upload may. */
     synchronized List<String> among(List<String> listed, Ledger ledger, Retention retention) {
         long now = scheduler.nanoTime();
         Map<String, Long> waiting = new TreeMap<>();

@@ -3,6 +3,7 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.TableLog.Checkpoint;
 import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class Checkpoints {
     private static final long MOST_SECONDS_APART = 3600;
 
     private static final long LEAST_SECONDS_APART = 5;
+    private static final long SLICE_ENTRIES_PER_SLOT = 40;
 
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_SLEEP = Duration.ofMinutes(1);
@@ -92,7 +94,12 @@ public final class Checkpoints {
     }
 
     private void write(Head head) {
-        last = timeline.log().writeCheckpoint(head);
+        // Slices shrink with the interval, so that a low setting divides a small table too.
+        last = timeline.log()
+                .writeCheckpoint(
+                        head,
+                        Math.clamp(
+                                SLICE_ENTRIES_PER_SLOT * term.settings().checkpointSlots(), 1, TableLog.SLICE_ENTRIES));
         lastNanos = term.scheduler().nanoTime();
     }
 }

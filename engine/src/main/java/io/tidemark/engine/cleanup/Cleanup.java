@@ -10,7 +10,6 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.task.Lane;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;
@@ -35,10 +34,12 @@ public final class Cleanup {
     private final Term term;
     private final IndexJobs indexes;
     private final AbandonedFiles abandoned;
+    private final Listings listings;
 
     public Cleanup(Term term, IndexJobs indexes) {
         this.term = term;
         this.indexes = indexes;
+        this.listings = new Listings(term);
         this.abandoned = new AbandonedFiles(term.scheduler());
     }
 
@@ -49,7 +50,7 @@ public final class Cleanup {
     public Doomed mark(Retention retention, long furthestHorizon, Effort effort) {
         expire(retention, furthestHorizon, effort);
         indexes.purgeRuns(effort);
-        List<String> incoming = list(term.state().paths().incoming());
+        List<String> incoming = listings.of(term.state(), term.state().paths().incoming(), effort);
         voidAbandoned(incoming, retention, effort);
         return mark(term.confirmedState(), incoming, effort);
     }
@@ -124,16 +125,10 @@ public final class Cleanup {
         }
     }
 
-    private List<String> list(String folder) {
-        return term.node().store().list(folder, Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .toList();
-    }
-
     /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
     private List<String> listUploads(TableState state, Effort effort) {
         try {
-            return list(state.paths().uploads());
+            return listings.of(state, state.paths().uploads(), effort);
         } catch (TidemarkException e) {
             if (effort != Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
@@ -147,9 +142,9 @@ public final class Cleanup {
         Garbage garbage = new Garbage(state);
         Stream<String> listed = Stream.of(
                         listUploads(state, effort),
-                        list(state.paths().work()),
-                        list(state.paths().plans()),
-                        list(state.paths().iceberg()))
+                        listings.of(state, state.paths().work(), effort),
+                        listings.of(state, state.paths().plans(), effort),
+                        listings.of(state, state.paths().iceberg(), effort))
                 .flatMap(List::stream);
         return new Doomed(
                 state.instant(),

@@ -28,7 +28,7 @@ import java.util.function.LongSupplier;
     @JsonSubTypes.Type(AbortIndex.class),
     @JsonSubTypes.Type(DropIndex.class),
     @JsonSubTypes.Type(Guarded.class),
-    @JsonSubTypes.Type(DiscardRun.class),
+    @JsonSubTypes.Type(ReportDamagedRun.class),
     @JsonSubTypes.Type(ReadPin.Take.class),
     @JsonSubTypes.Type(ReadPin.Renew.class),
     @JsonSubTypes.Type(ReadPin.End.class)

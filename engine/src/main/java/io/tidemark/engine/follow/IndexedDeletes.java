@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Answer;
@@ -12,7 +13,6 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.schema.Column;
-import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.Comparator;
@@ -62,8 +62,8 @@ final class IndexedDeletes implements TableSource {
     }
 
     @Override
-    public void reportDamagedRun(long indexId, long runId) {
-        term.record(new RunDiscarded(indexId, runId));
+    public void reportDamagedRun(long indexId, String location) {
+        IndexTasks.reportDamage(term, indexId, location);
     }
 
     private static boolean covers(SourceFile deletes, Index index) {

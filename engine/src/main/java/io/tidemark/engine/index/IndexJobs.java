@@ -2,6 +2,7 @@ package io.tidemark.engine.index;
 
 import io.tidemark.core.Signal;
 import io.tidemark.engine.build.DebtPayer;
+import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.verify.DuplicateReport;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Runs the jobs that each index has for life: paying its debt, merging its runs, and counting duplicate keys. */
+/** Runs the jobs that each index has for life: paying its debt, merging and repairing its runs, and counting duplicate keys. */
 public final class IndexJobs {
     private static final Duration PAUSE = Duration.ofMillis(500);
 
@@ -57,7 +58,9 @@ public final class IndexJobs {
         String subject = " index " + index.name() + " of table " + term.state().name();
         DebtPayer debt = new DebtPayer(term, index.spec());
         RunUpkeep runs = new RunUpkeep(term, index.spec(), entries);
-        DuplicateReport duplicates = new DuplicateReport(term, id);
+        RunRepair repair = new RunRepair(term, id);
+        DuplicateReport duplicates =
+                new DuplicateReport(term, id, damage -> IndexTasks.reportDamage(term, id, damage.location()));
         // From the end of the backfill to the final check, the build pays.
         BooleanSupplier owes = () -> is(
                 id,
@@ -68,6 +71,11 @@ public final class IndexJobs {
                 List.of(
                         term.whenever("Paying the debt of" + subject, owes, PAUSE, debt::payInBackground),
                         term.whenever("Merging" + subject, () -> is(id, runs::mayNeedMerges), PAUSE, runs::startMerges),
+                        term.whenever(
+                                "Repairing" + subject,
+                                () -> is(id, now -> RunRepair.firstDamaged(now).isPresent()),
+                                PAUSE,
+                                repair::repairNext),
                         term.whenever(
                                 "Counting the duplicates of" + subject, duplicates::due, PAUSE, duplicates::attempt)));
     }

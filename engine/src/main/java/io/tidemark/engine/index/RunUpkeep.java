@@ -13,14 +13,18 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.MergeBegun;
 import io.tidemark.timeline.change.RunsMerged;
+import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -29,6 +33,8 @@ import java.util.function.Predicate;
 public final class RunUpkeep {
     /** A task keeps its enclosures in this server's memory for as long as it waits. */
     private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
+    /** A larger one records its ranges, so that a takeover does not make it start again. */
+    private static final int TASKS_OF_A_SMALL_MERGE = 4;
 
     /** Each becomes a shard, which the table's state lists. */
     private static final int MOST_RANGES = 4096;
@@ -54,7 +60,9 @@ public final class RunUpkeep {
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
     void startMerges() {
         consideredRuns = term.state().index(index.id()).coverage().nextRunId();
-        List<List<StoredRun>> groups = new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state()));
+        List<List<StoredRun>> groups =
+                new ArrayList<>(interrupted(term.state().index(index.id()).coverage()));
+        groups.addAll(new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state())));
         if (!groups.isEmpty() && term.board().slots() == 0) {
             // Each would hold a thread and a pin until a worker came.
             consideredRuns = -1;
@@ -75,7 +83,11 @@ public final class RunUpkeep {
         if (effort != Effort.BACKGROUND) {
             // A merge in flight may have begun before the files expired.
             List<Long> busy = List.copyOf(merging);
-            term.awaitCondition(() -> busy.stream().noneMatch(merging::contains));
+            List<Long> recorded = state.indexes().get(index.id()) instanceof Index current
+                    ? List.copyOf(current.coverage().merges().keySet())
+                    : List.of();
+            term.awaitCondition(() -> busy.stream().noneMatch(merging::contains)
+                    && recorded.stream().noneMatch(term.state()::pinned));
         }
         term.scheduler().map(idleRuns(term.state()).stream().filter(due).toList(), 8, stored -> {
             if (claim(List.of(stored))) {
@@ -123,8 +135,23 @@ public final class RunUpkeep {
         return current == null
                 ? List.of()
                 : current.coverage().runs().values().stream()
-                        .filter(stored -> !merging.contains(stored.id()))
+                        .filter(stored -> stored.damaged().isEmpty() && !isBusy(state, stored.id()))
                         .toList();
+    }
+
+    private boolean isBusy(TableState state, long run) {
+        return merging.contains(run)
+                || !state.index(index.id()).coverage().mergesOf(List.of(run)).isEmpty();
+    }
+
+    /** The inputs of each recorded merge that this sequencer is not working on. */
+    private List<List<StoredRun>> interrupted(Coverage coverage) {
+        return coverage.merges().values().stream()
+                .filter(merge -> Collections.disjoint(merging, merge.inputs()))
+                .map(merge -> merge.inputs().stream()
+                        .map(id -> Objects.requireNonNull(coverage.runs().get(id)))
+                        .toList())
+                .toList();
     }
 
     private synchronized boolean claim(List<StoredRun> group) {
@@ -134,23 +161,60 @@ public final class RunUpkeep {
 
     private void mergeClaimed(List<StoredRun> group, Duration patience) {
         List<Long> ids = group.stream().map(StoredRun::id).toList();
-        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
-            Index current = job.snapshot().indexes().get(index.id());
-            if (current != null && current.coverage().runs().keySet().containsAll(ids)) {
-                List<Run> inputs = group.stream()
-                        .map(stored -> stored.run().retaining(job.snapshot()::retains))
-                        .toList();
-                job.await(job.record(new RunsMerged(job.pin(), index.id(), ids, merge(job, inputs))));
+        try {
+            // Another sequencer may have begun it under other settings.
+            List<Long> begun = term.state().indexes().get(index.id()) instanceof Index current
+                    ? current.coverage().mergesOf(ids)
+                    : List.of();
+            if (!begun.isEmpty()) {
+                new LargeMerge(term, index, begun.getFirst()).finish();
+            } else if (!isLarge(
+                    group.stream().mapToLong(stored -> stored.run().rows()).sum())) {
+                mergeSmall(group, ids, patience);
+            } else if (term.state().indexes().get(index.id()) instanceof Index current
+                    && current.coverage().runs().keySet().containsAll(ids)) {
+                new LargeMerge(term, index, begin(group, ids)).finish();
             }
         } catch (DamagedObjectException damage) {
-            group.stream()
-                    .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
-                    .forEach(stored -> IndexTasks.discard(term, index.id(), stored.id(), damage));
+            IndexTasks.reportDamage(term, index.id(), damage.location());
         } finally {
             ids.forEach(merging::remove);
             consideredRuns = -1;
             term.changes().raise();
         }
+    }
+
+    private boolean isLarge(long rows) {
+        return rows > TASKS_OF_A_SMALL_MERGE * term.settings().taskRows();
+    }
+
+    private long begin(List<StoredRun> group, List<Long> ids) {
+        return term.record(new MergeBegun(index.id(), ids, cuts(retained(group, term.state()))))
+                .instant();
+    }
+
+    private void mergeSmall(List<StoredRun> group, List<Long> ids, Duration patience) {
+        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+            Index current = job.snapshot().indexes().get(index.id());
+            if (current != null && current.coverage().runs().keySet().containsAll(ids)) {
+                List<Run> inputs = retained(group, job.snapshot());
+                job.await(job.record(new RunsMerged(job.pin(), index.id(), ids, merge(job, inputs))));
+            }
+        }
+    }
+
+    private static List<Run> retained(List<StoredRun> group, TableState state) {
+        return group.stream()
+                .map(stored -> stored.run().retaining(state::retains))
+                .toList();
+    }
+
+    private List<Cut> cuts(List<Run> inputs) {
+        long rows = inputs.stream().mapToLong(Run::rows).sum();
+        return MergePlan.cuts(
+                index.layout(),
+                inputs,
+                Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
     }
 
     private Run merge(Job job, List<Run> inputs) {
@@ -159,12 +223,9 @@ public final class RunUpkeep {
         }
         long rows = inputs.stream().mapToLong(Run::rows).sum();
         Lane lane = rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
-        TaskGroup tasks = new TaskGroup(
-                lane, lane == Lane.UPKEEP && rows <= 4 * term.settings().taskRows());
+        TaskGroup tasks = new TaskGroup(lane, lane == Lane.UPKEEP);
         boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
-        List<Cut> cuts = MergePlan.cuts(index.layout(), inputs, (int)
-                Math.min(MOST_RANGES, Math.ceilDiv(rows, term.settings().taskRows())));
-        List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts).stream()
+        List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts(inputs)).stream()
                 .map(range -> IndexTasks.merge(
                         job, tasks, index, range, List.of(), enclose ? entries.take(range) : List.of()))
                 .toList());

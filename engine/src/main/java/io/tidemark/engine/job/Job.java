@@ -58,6 +58,10 @@ public final class Job implements AutoCloseable {
         return new Job(term, indexId, term.state(), Term.PATIENCE);
     }
 
+    public static Job merging(Term term, long mergeId) {
+        return new Job(term, mergeId, term.state(), Term.PATIENCE);
+    }
+
     public long pin() {
         return pin;
     }

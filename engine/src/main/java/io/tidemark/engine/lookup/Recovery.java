@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
@@ -28,22 +29,32 @@ final class Recovery {
                 || holdsRowsIn(fresh, location)
                 || !runsIn(fresh, location).isEmpty()) {
             reportRuns(fresh, location);
-            throw damage;
+            throw runsIn(fresh, location).stream()
+                    .filter(Harmed::reported)
+                    .findFirst()
+                    .map(run -> new DamagedObjectException(
+                            location,
+                            damage.problem() + ". That key range of index '"
+                                    + run.index().name() + "' is being rebuilt. Repeat the request later.",
+                            damage))
+                    .orElse(damage);
         }
         return fresh;
     }
 
     void reportRuns(TableState state, String location) {
-        for (RunId run : runsIn(state, location)) {
+        for (Harmed run : runsIn(state, location)) {
             try {
-                source.reportDamagedRun(run.index(), run.run());
+                if (!run.reported()) {
+                    source.reportDamagedRun(run.index().id(), location);
+                }
             } catch (TidemarkException e) {
                 LOG.warn("Cannot report the damaged run in {}; the next read of it will try again", location, e);
             }
         }
     }
 
-    private record RunId(long index, long run) {}
+    private record Harmed(Index index, boolean reported) {}
 
     private static boolean holdsRowsIn(TableState state, String location) {
         return state.retainedFiles()
@@ -57,12 +68,12 @@ final class Recovery {
                         .anyMatch(keys -> keys.slice().location().equals(location));
     }
 
-    private static List<RunId> runsIn(TableState state, String location) {
+    private static List<Harmed> runsIn(TableState state, String location) {
         return state.indexes().values().stream()
                 .flatMap(index -> index.coverage().runs().values().stream()
                         .filter(stored -> stored.run().shards().stream()
                                 .anyMatch(shard -> shard.slice().location().equals(location)))
-                        .map(stored -> new RunId(index.id(), stored.id())))
+                        .map(stored -> new Harmed(index, stored.damaged().contains(location))))
                 .toList();
     }
 }

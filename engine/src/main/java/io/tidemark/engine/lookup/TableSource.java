@@ -34,8 +34,8 @@ public interface TableSource {
         return false;
     }
 
-    /** Asks for the run to be discarded, so that its files are indexed again. */
-    void reportDamagedRun(long indexId, long runId);
+    /** Asks for the index's entries in this object to be made again. */
+    void reportDamagedRun(long indexId, String location);
 
     /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
     default void explainLostFile(String location) {}

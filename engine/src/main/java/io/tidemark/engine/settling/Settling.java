@@ -260,9 +260,7 @@ public final class Settling {
                     .toList();
         } catch (DamagedObjectException damage) {
             if (plan.index() instanceof Index probed) {
-                probed.coverage().runs().values().stream()
-                        .filter(stored -> IndexTasks.holds(stored.run(), damage.location()))
-                        .forEach(stored -> IndexTasks.discard(term, probed.id(), stored.id(), damage));
+                IndexTasks.reportDamage(term, probed.id(), damage.location());
             }
             throw damage;
         }

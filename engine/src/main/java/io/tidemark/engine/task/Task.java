@@ -9,12 +9,14 @@ import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeClippings;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.commit.ReadFooters;
 import io.tidemark.engine.compaction.CarryDeaths;
 import io.tidemark.engine.compaction.CompactFiles;
 import io.tidemark.engine.folding.FoldDeaths;
 import io.tidemark.engine.folding.MergeDeaths;
 import io.tidemark.engine.follow.SourceTask;
+import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
@@ -30,6 +32,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(MergeRange.class),
+    @JsonSubTypes.Type(IndexGaps.class),
     @JsonSubTypes.Type(ClipPieces.class),
     @JsonSubTypes.Type(MergeClippings.class),
     @JsonSubTypes.Type(ReadFooters.class),
@@ -42,6 +45,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
+    @JsonSubTypes.Type(ListUnnamed.class),
     @JsonSubTypes.Type(FetchRows.class),
     @JsonSubTypes.Type(ReadBounds.class),
     @JsonSubTypes.Type(DeleteObjects.class)

@@ -8,6 +8,7 @@ import io.tidemark.engine.liveness.LoggedDeaths;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
+import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
@@ -15,7 +16,7 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +31,11 @@ public final class DuplicateReport {
 
     private final Term term;
     private final long indexId;
+    private final Predicate<DamagedObjectException> reportRun;
 
-    public DuplicateReport(Term term, long indexId) {
+    /** @param reportRun returns whether the damage is to a run of the index, which is then rebuilt */
+    public DuplicateReport(Term term, long indexId, Predicate<DamagedObjectException> reportRun) {
+        this.reportRun = reportRun;
         this.term = term;
         this.indexId = indexId;
     }
@@ -64,6 +68,9 @@ public final class DuplicateReport {
                 }
             }
         } catch (DamagedObjectException damage) {
+            if (reportRun.test(damage)) {
+                return;
+            }
             // Cleanup may have overtaken a count with no pin. But lasting damage should not fill the log.
             term.lifetime().pause(PAUSE_AFTER_DAMAGE);
             if (due()) {
@@ -79,8 +86,10 @@ public final class DuplicateReport {
     }
 
     private boolean countable(TableState state, List<DataFile> files) {
-        Set<Long> debt = state.index(indexId).coverage().debt();
-        return files.stream().noneMatch(file -> debt.contains(file.id()) || lags(state.tail(), file));
+        Coverage coverage = state.index(indexId).coverage();
+        return coverage.runs().values().stream()
+                        .allMatch(stored -> stored.damaged().isEmpty())
+                && files.stream().noneMatch(file -> coverage.debt().contains(file.id()) || lags(state.tail(), file));
     }
 
     /** Whether the log may lack rows of it that the settled commits have superseded. */

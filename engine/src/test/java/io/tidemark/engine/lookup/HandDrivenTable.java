@@ -4,6 +4,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.compaction.Compactor;
 import io.tidemark.engine.liveness.Address;
@@ -131,8 +132,10 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     }
 
     @Override
-    public void reportDamagedRun(long indexId, long runId) {
-        apply(new RunDiscarded(indexId, runId));
+    public void reportDamagedRun(long indexId, String location) {
+        state.index(indexId).coverage().runs().values().stream()
+                .filter(stored -> IndexTasks.holds(stored.run(), location))
+                .forEach(stored -> apply(new RunDiscarded(indexId, stored.id())));
     }
 
     /** Sends each survey and its result through their encoding, as a board would. */

@@ -287,7 +287,7 @@ class TableReaderTest {
             }
 
             @Override
-            public void reportDamagedRun(long indexId, long runId) {}
+            public void reportDamagedRun(long indexId, String location) {}
         });
     }
 

@@ -27,7 +27,9 @@ import io.tidemark.timeline.change.DeathsMerged;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
@@ -67,6 +69,9 @@ final class Auditor implements TableSource {
             case Compacted _, VectorsGrown _, DeathsLogged _, DeathsMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
+            case RunRepaired repaired -> verify(after.index(repaired.index()), anyInstant());
+            case MergeAdvanced advanced
+            when !after.pinned(advanced.merge()) -> verify(after.index(advanced.index()), anyInstant());
             case RunDiscarded discarded -> lookUp(after.index(discarded.index()), anyInstant());
             case IndexReadied readied -> verify(after.index(readied.index()), anyInstant());
             case DuplicatesCounted counted ->
@@ -92,7 +97,7 @@ final class Auditor implements TableSource {
     }
 
     @Override
-    public void reportDamagedRun(long indexId, long runId) {
+    public void reportDamagedRun(long indexId, String location) {
         // The cluster has to find damage by itself.
     }
 

@@ -42,6 +42,7 @@ final class NeededObjects {
                     .runs()
                     .values()
                     .forEach(stored -> stored.run().shards().forEach(need));
+            index.coverage().merges().values().forEach(merge -> merge.shards().forEach(need));
             index.backfill()
                     .segments()
                     .values()

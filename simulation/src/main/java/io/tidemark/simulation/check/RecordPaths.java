@@ -19,9 +19,11 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RunDiscarded;
+import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.change.TableDropped;
@@ -78,6 +80,9 @@ final class RecordPaths {
                         RarePath.DEBT_PAID_TWICE);
             }
             case RunsMerged _ -> world.reach(RarePath.RUNS_MERGED);
+            case RunRepaired _ -> world.reach(RarePath.RUN_REPAIRED);
+            case MergeAdvanced advanced ->
+                world.reachIf(advanced.merge() < before.leader().epoch(), RarePath.MERGE_RESUMED);
             case RunDiscarded _ -> world.reach(RarePath.RUN_DISCARDED);
             case DeathsLogged logged -> {
                 world.reachIf(!logged.shards().isEmpty(), RarePath.DEATHS_LOGGED);

@@ -47,6 +47,7 @@ final class StateInvariants {
                         index.status(),
                         index.rowsDone(),
                         index.coverage().runs().keySet(),
+                        index.coverage().merges().keySet(),
                         index.coverage().debt()))
                 .toList();
     }

@@ -19,7 +19,57 @@ final class GrowthMutations {
                     "count-compacted",
                     "A compacted file counts as upserted only if all its inputs did",
                     "Let any output count",
-                    new Edit("Compacted", "input != null && input.upserted()", "true")));
+                    new Edit("Compacted", "input != null && input.upserted()", "true")),
+            new Mutation(
+                    "count-lag",
+                    "The count waits for files that are settled less far than the others",
+                    "Count at once",
+                    new Edit("DuplicateReport", "|| lags(state.tail(), file)", "")),
+            new Mutation(
+                    "large-merge-retained",
+                    "A recorded merge keeps the entries of removed but retained files",
+                    "Drop those of every removed file",
+                    new Edit(
+                            "MergeBegun",
+                            "!draft.before.retains(file)",
+                            "(!draft.before.retains(file) || draft.before.file(file).removed())")),
+            new Mutation(
+                    "repair-removed",
+                    "The repair of a shard covers removed but retained files",
+                    "Read only the latest files",
+                    new Edit("RunRepair", "state.retains(file.id())", "!file.removed()")),
+            new Mutation(
+                    "repair-ordinals",
+                    "Repaired entries keep their ordinals, whatever has expired",
+                    "Number each task's rows from its first file on",
+                    new Edit(
+                            "GapWriter",
+                            "ordinal = starts[file];",
+                            "starts[file] = file == 0 ? starts[0] : ordinal; ordinal = starts[file];")),
+            new Mutation(
+                    "merge-dropped",
+                    "A resumed merge leaves out the files that its first ranges did",
+                    "Leave out all that have expired by now",
+                    new Edit(
+                            "LargeMerge",
+                            "merge.runsIn(coverage)",
+                            "merge.runsIn(coverage).stream().map(run -> run.retaining(job.snapshot()::retains)).toList()")),
+            new Mutation(
+                    "merge-pin",
+                    "Cleanup spares the ranges of a recorded merge",
+                    "Spare only what jobs and builds wrote",
+                    new Edit(
+                            "Garbage",
+                            "!state.pinned(pin.getAsLong())",
+                            "!(state.pins().containsKey(pin.getAsLong()) || state.indexes().containsKey(pin.getAsLong()) && state.pinned(pin.getAsLong()))")),
+            new Mutation(
+                    "checkpoint-parts",
+                    "Trimming spares the parts of the checkpoint that it trims to",
+                    "Delete those too",
+                    new Edit(
+                            "TableLog",
+                            "slotOf(location) < checkpointSlot",
+                            "slotOf(location) < checkpointSlot + (location.contains(PART) ? 1 : 0)")));
 
     private GrowthMutations() {}
 }

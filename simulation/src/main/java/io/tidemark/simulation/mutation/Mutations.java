@@ -105,8 +105,8 @@ final class Mutations {
                     "Drop those of every removed file",
                     new Edit(
                             "RunUpkeep",
-                            ".retaining(job.snapshot()::retains)",
-                            ".retaining(id -> job.snapshot().retains(id) && !job.snapshot().file(id).removed())")),
+                            ".retaining(state::retains)",
+                            ".retaining(id -> state.retains(id) && !state.file(id).removed())")),
             new Mutation(
                     "dead-debt",
                     "The record that kills a file removes its debt",

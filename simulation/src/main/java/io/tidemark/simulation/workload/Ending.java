@@ -69,11 +69,13 @@ final class Ending {
 
     private void awaitIndexes() {
         awaitNone(
-                "Indexes that are building or in debt:",
+                "Indexes that are building, in debt or under repair:",
                 () -> tables.stream()
                         .flatMap(table -> table.state().indexes().values().stream())
-                        .filter(index ->
-                                index.building() || !index.coverage().debt().isEmpty())
+                        .filter(index -> index.building()
+                                || !index.coverage().debt().isEmpty()
+                                || index.coverage().runs().values().stream()
+                                        .anyMatch(run -> !run.damaged().isEmpty()))
                         .map(Index::name)
                         .toList());
     }
@@ -91,6 +93,7 @@ final class Ending {
                 if (tries == MOST_VERIFICATIONS || !(oracle.explains(e) || e.code() == ErrorCode.EXPIRED)) {
                     throw e;
                 }
+                awaitIndexes();
             }
         }
     }

@@ -54,6 +54,8 @@ public enum RarePath {
     DEBT_EXPIRED,
     RUNS_MERGED,
     RUN_DISCARDED,
+    RUN_REPAIRED,
+    MERGE_RESUMED,
 
     DEATHS_LOGGED,
     DEATHS_MERGED,

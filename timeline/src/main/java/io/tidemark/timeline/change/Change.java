@@ -47,7 +47,12 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = SegmentReset.class, name = "segment-reset"),
     @JsonSubTypes.Type(value = FilesCovered.class, name = "files-covered"),
     @JsonSubTypes.Type(value = RunsMerged.class, name = "runs-merged"),
-    @JsonSubTypes.Type(value = RunDiscarded.class, name = "run-discarded")
+    @JsonSubTypes.Type(value = RunDiscarded.class, name = "run-discarded"),
+    @JsonSubTypes.Type(value = ShardsDamaged.class, name = "shards-damaged"),
+    @JsonSubTypes.Type(value = RunRepaired.class, name = "run-repaired"),
+    @JsonSubTypes.Type(value = MergeBegun.class, name = "merge-begun"),
+    @JsonSubTypes.Type(value = MergeAdvanced.class, name = "merge-advanced"),
+    @JsonSubTypes.Type(value = MergeAbandoned.class, name = "merge-abandoned")
 })
 public interface Change {
     /** Returns whether to record this change, or throws the refusal. */

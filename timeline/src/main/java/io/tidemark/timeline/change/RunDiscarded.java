@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** Gives up a damaged run. Its files are debt again, so lookups read them directly until they are indexed anew. */
+/** Gives up a small damaged run. Its files are debt again, so lookups read them directly until they are indexed anew. */
 public record RunDiscarded(long index, long run) implements Change {
     @Override
     public Verdict decide(TableState state) {

@@ -11,31 +11,35 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.pcollections.TreePMap;
 
 /**
- * The bytes of a checkpoint. A large table's long lists are cut into slices, so that all cores can decode them.
+ * The bytes of a checkpoint. A large one is divided into {@link CheckpointParts}, so that no array holds it, and its long
+ * lists into slices, so that all cores can decode them.
  *
  * <pre>
- * checkpoint = whole | sliced
+ * checkpoint = whole | divided | sliced
  * whole      = a {@link StoredForm} "TMCP", version 1 or 3, of a {@link Head}
+ * divided    = an {@link Envelope} "TMCP", version 4, around a {@link StoredForm} "TMCM", version 1, of {@link Contents}
  * sliced     = an {@link Envelope} "TMCP", version 2, around: part(whole, with the lists empty) part(slice)*
  * slice      = a {@link StoredForm} "TMCS", version 1, of a {@link Slice}
  * part(x)    = length:u32le x
  * </pre>
  *
- * @param sliceEntries the most entries of each list in a slice. A table with no more is written whole.
+ * Only version 0.1.0 wrote {@code sliced}.
+ *
+ * @param sliceEntries the most entries of each list in a slice. A table with no more is written whole, if that fits a part.
  */
 record CheckpointForm(int sliceEntries) {
-    static final CheckpointForm DEFAULT = new CheckpointForm(20_000);
-
+    private static final Envelope DIVIDED = new Envelope("TMCP", 4);
+    private static final StoredForm<Contents> CONTENTS = new StoredForm<>(new Envelope("TMCM", 1), Contents.class);
     private static final StoredForm<Head> WHOLE = new StoredForm<>(new Envelope("TMCP", 3), Head.class);
     private static final Envelope SLICED = new Envelope("TMCP", 2);
     private static final StoredForm<Slice> SLICE = new StoredForm<>(new Envelope("TMCS", 1), Slice.class);
@@ -81,39 +85,65 @@ record CheckpointForm(int sliceEntries) {
         }
     }
 
-    byte[] encode(Head head) {
+    /** The names of the parts of the head, whose lists are empty if there are slices, and of each slice. */
+    record Contents(List<String> head, List<List<String>> slices) {}
+
+    /** Stores the parts, if it takes any, and returns the bytes that name them. */
+    byte[] encode(Head head, CheckpointParts parts, LongConsumer written) {
         Lists lists = Lists.of(head.state());
         if (lists.longest() <= sliceEntries) {
-            return WHOLE.encode(head);
+            List<byte[]> frame = new ArrayList<>();
+            List<String> names = parts.writeIfLarge(head, "head", written, frame::add);
+            return names.isEmpty()
+                    ? WHOLE.envelope().seal(frame.getFirst())
+                    : DIVIDED.seal(CONTENTS.encode(new Contents(names, List.of())));
         }
-        List<byte[]> parts = new ArrayList<>(List.of(WHOLE.encode(Lists.EMPTY.putInto(head))));
+        List<List<String>> slices = new ArrayList<>();
         Iterator<DataFile> files = lists.files().values().iterator();
         Iterator<TailCommit> tail = lists.tail().values().iterator();
         Iterator<Event> history = lists.history().values().iterator();
         Iterator<Snapshot> snapshots = lists.snapshots().values().iterator();
         for (int done = 0; done < lists.longest(); done += sliceEntries) {
-            parts.add(SLICE.encode(new Slice(take(files), take(tail), take(history), take(snapshots))));
+            slices.add(parts.write(
+                    new Slice(take(files), take(tail), take(history), take(snapshots)),
+                    "slice" + slices.size(),
+                    written));
         }
-        ByteBuffer body = ByteBuffer.allocate(parts.stream()
-                        .mapToInt(part -> Integer.BYTES + part.length)
-                        .sum())
-                .order(ByteOrder.LITTLE_ENDIAN);
-        parts.forEach(part -> body.putInt(part.length).put(part));
-        return SLICED.seal(body.array());
+        return DIVIDED.seal(
+                CONTENTS.encode(new Contents(parts.write(Lists.EMPTY.putInto(head), "head", written), slices)));
     }
 
-    static Head decode(byte[] sealed, String location, Scheduler scheduler) {
-        if (!Envelope.versionOf(sealed, SLICED, WHOLE.envelope()).equals(SLICED)) {
+    static Head decode(byte[] sealed, String location, CheckpointParts parts, Scheduler scheduler) {
+        Envelope version = Envelope.versionOf(sealed, SLICED, DIVIDED, WHOLE.envelope());
+        if (version.equals(SLICED)) {
+            return decodeSliced(SLICED.open(sealed, location), location, scheduler);
+        }
+        if (!version.equals(DIVIDED)) {
             return WHOLE.decode(sealed, location);
         }
-        ByteBuffer body = SLICED.open(sealed, location);
+        byte[] body = new byte[DIVIDED.open(sealed, location).remaining()];
+        System.arraycopy(sealed, Envelope.HEADER_BYTES, body, 0, body.length);
+        Contents contents = CONTENTS.decode(body, location);
+        CompletableFuture<Head> rest = scheduler.fork(() -> parts.read(contents.head(), WHOLE));
+        return contents.slices().isEmpty()
+                ? scheduler.await(rest)
+                : assemble(
+                        rest,
+                        scheduler.map(contents.slices(), PARALLEL_SLICES, names -> parts.read(names, SLICE)),
+                        scheduler);
+    }
+
+    private static Head decodeSliced(ByteBuffer body, String location, Scheduler scheduler) {
         byte[] first = nextPart(body, location);
         CompletableFuture<Head> rest = scheduler.fork(() -> WHOLE.decode(first, location));
         List<byte[]> parts = new ArrayList<>();
         while (body.hasRemaining()) {
             parts.add(nextPart(body, location));
         }
-        List<Slice> slices = scheduler.map(parts, PARALLEL_SLICES, part -> SLICE.decode(part, location));
+        return assemble(rest, scheduler.map(parts, PARALLEL_SLICES, part -> SLICE.decode(part, location)), scheduler);
+    }
+
+    private static Head assemble(CompletableFuture<Head> rest, List<Slice> slices, Scheduler scheduler) {
         var files = scheduler.fork(() -> join(slices, Slice::files, DataFile::id));
         var tail = scheduler.fork(() -> join(slices, Slice::tail, TailCommit::instant));
         var history = scheduler.fork(() -> join(slices, Slice::history, Event::instant));

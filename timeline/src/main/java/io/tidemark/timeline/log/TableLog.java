@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * <pre>
  * log/TABLE/slots/N         batch N, created with put-if-absent
  * log/TABLE/checkpoints/~N  the head after slot N
+ * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
  * log/TABLE/boundaries/~G   the G-th boundary: slots below it may have been deleted, so they prove nothing
  * </pre>
  *
@@ -37,6 +39,9 @@ public final class TableLog {
     private static final StoredForm<Boundary> BOUNDARY = new StoredForm<>(new Envelope("TMBD", 1), Boundary.class);
     private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
     private static final int NUMBER_DIGITS = 16;
+    private static final String PART = "part-";
+    private static final int PART_BYTES = 16 << 20;
+    public static final int SLICE_ENTRIES = 20_000;
 
     public record Checkpoint(long slot, long bytes) {}
 
@@ -83,22 +88,39 @@ public final class TableLog {
     }
 
     public Checkpoint writeCheckpoint(Head head) {
+        return writeCheckpoint(head, SLICE_ENTRIES);
+    }
+
+    /** The object that names the parts comes last, so a checkpoint that is listed is whole. */
+    public Checkpoint writeCheckpoint(Head head, int sliceEntries) {
         checkWritable(head.state(), head);
-        byte[] bytes = CheckpointForm.DEFAULT.encode(head);
+        AtomicLong partBytes = new AtomicLong();
+        byte[] bytes = new CheckpointForm(sliceEntries).encode(head, partsOf(head.slot()), partBytes::addAndGet);
         store.putIfAbsent(checkpoint(head.slot()), bytes);
-        return new Checkpoint(head.slot(), bytes.length);
+        return new Checkpoint(head.slot(), bytes.length + partBytes.get());
     }
 
     /** The newest checkpoint, or zeros. */
     public Checkpoint latestCheckpoint() {
-        return store.list(checkpoints, 1).stream()
-                .map(found -> new Checkpoint(COUNTDOWN_START - number(found.location()), found.size()))
-                .findFirst()
-                .orElse(new Checkpoint(0, 0));
+        List<ObjectInfo> all = store.list(checkpoints, Integer.MAX_VALUE);
+        long slot = newestOf(all);
+        return new Checkpoint(
+                slot,
+                all.stream()
+                        .filter(found -> slotOf(found.location()) == slot)
+                        .mapToLong(ObjectInfo::size)
+                        .sum());
     }
 
     public long latestCheckpointSlot() {
-        return latestCheckpoint().slot();
+        return newestOf(store.list(checkpoints, 1));
+    }
+
+    /** Parts are listed after all checkpoints. */
+    private long newestOf(List<ObjectInfo> listed) {
+        return listed.isEmpty() || listed.getFirst().location().startsWith(checkpoints + PART)
+                ? 0
+                : slotOf(listed.getFirst().location());
     }
 
     /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
@@ -111,7 +133,7 @@ public final class TableLog {
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         store.delete(listed(checkpoints)
-                .filter(location -> COUNTDOWN_START - number(location) < checkpointSlot)
+                .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
     }
 
@@ -165,7 +187,7 @@ public final class TableLog {
     }
 
     Head readCheckpoint(long slot, Scheduler scheduler) {
-        Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), scheduler);
+        Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), partsOf(slot), scheduler);
         if (head.slot() != slot) {
             throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
         }
@@ -224,6 +246,14 @@ public final class TableLog {
         return checkpoints + countdown(slot);
     }
 
+    private CheckpointParts partsOf(long slot) {
+        return new CheckpointParts(store, name -> checkpoints + PART + name + "-" + countdown(slot), PART_BYTES);
+    }
+
+    private static long slotOf(String checkpointOrPart) {
+        return COUNTDOWN_START - number(checkpointOrPart);
+    }
+
     private String boundaryName(long generation) {
         return boundaries + countdown(generation);
     }
@@ -239,6 +269,6 @@ public final class TableLog {
     }
 
     private static long number(String location) {
-        return Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+        return Long.parseLong(location.substring(location.length() - NUMBER_DIGITS));
     }
 }

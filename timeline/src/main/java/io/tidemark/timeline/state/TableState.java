@@ -110,7 +110,10 @@ public record TableState(
     /** Whether work that is written under this pin can still be committed. */
     public boolean pinned(long pin) {
         Index index = indexes.get(pin);
-        return pins.containsKey(pin) || (index != null && index.building());
+        return pins.containsKey(pin)
+                || (index != null && index.building())
+                || indexes.values().stream()
+                        .anyMatch(any -> any.coverage().merges().containsKey(pin));
     }
 
     /** All that remains of a dropped table once its objects are deleted. */

@@ -8,10 +8,10 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Command;
-import io.tidemark.engine.command.DiscardRun;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
@@ -190,8 +190,8 @@ final class HostedTable implements TableSource {
     }
 
     @Override
-    public void reportDamagedRun(long indexId, long runId) {
-        execute(new DiscardRun(indexId, runId));
+    public void reportDamagedRun(long indexId, String location) {
+        execute(new ReportDamagedRun(indexId, location));
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -31,7 +30,9 @@ record Resting(Host host, Timeline timeline) {
     static boolean mustStayOpen(TableState state) {
         return state.following() != null
                 || !state.pins().isEmpty()
-                || state.indexes().values().stream().anyMatch(Index::building);
+                || state.indexes().values().stream()
+                        .anyMatch(index ->
+                                index.building() || !index.coverage().merges().isEmpty());
     }
 
     /** A writer that commits every half minute should not pay for a takeover each time. */

@@ -1,0 +1,65 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.store.ObjectInfo;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a folder, less the objects that a state names. Garbage whose hash happens to be among theirs is found in a later
+ * round, which has another salt.
+ *
+ * @param named the ascending hashes of their locations
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record ListUnnamed(String folder, long salt, long[] named) implements Task<ListUnnamed.Found> {
+    /** @param unavailable why the folder could not be listed. Another worker would wait for the same store. */
+    public record Found(
+            List<String> locations, int listed, @Nullable String unavailable) {}
+
+    static ListUnnamed of(String folder, long salt, Stream<String> named) {
+        return new ListUnnamed(
+                folder,
+                salt,
+                named.filter(location -> location.startsWith(folder))
+                        .mapToLong(location -> hash(salt, location))
+                        .sorted()
+                        .toArray());
+    }
+
+    @Override
+    public Found run(NodeContext node) {
+        try {
+            List<ObjectInfo> all = node.store().list(folder, Integer.MAX_VALUE);
+            return new Found(
+                    all.stream()
+                            .map(ObjectInfo::location)
+                            .filter(location -> Arrays.binarySearch(named, hash(salt, location)) < 0)
+                            .toList(),
+                    all.size(),
+                    null);
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+                throw e;
+            }
+            return new Found(List.of(), 0, e.getMessage());
+        }
+    }
+
+    private static long hash(long salt, String location) {
+        return KeyHash.of((salt + location).getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public Class<Found> resultType() {
+        return Found.class;
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Shard;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.pcollections.TreePMap;
+
+/**
+ * A large merge of runs that is under way. It is a pin of its own, and outlasts a sequencer.
+ *
+ * @param id the instant at which it began
+ * @param dropped ascending, the inputs' files that had expired by then. All ranges must leave out the same rows.
+ * @param cuts between the ranges
+ * @param ranges the merged ones, by number
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Merge(long id, List<Long> inputs, long[] dropped, List<Cut> cuts, TreePMap<Integer, List<Shard>> ranges) {
+    public List<Run> runsIn(Coverage coverage) {
+        return inputs.stream()
+                .map(input -> Objects.requireNonNull(coverage.runs().get(input)).run())
+                .map(run -> run.retaining(file -> Arrays.binarySearch(dropped, file) < 0))
+                .toList();
+    }
+
+    public Merge plus(int range, List<Shard> shards) {
+        return new Merge(id, inputs, dropped, cuts, ranges.plus(range, shards));
+    }
+
+    public List<Shard> shards() {
+        return ranges.values().stream().flatMap(List::stream).toList();
+    }
+}
