@@ -1,0 +1,96 @@
+# Isolation in place of steering
+
+## Problem
+
+[Steering a pace by commit latency](steering-the-pace.md) had grown to 22 classes and 1,500 lines, and [missed the promise in 10 runs of 36](runs/ingest-0.1.md). Its benchmark could not rank designs, since
+one run's idle windows differed by as much as the promise allows. And the largest harm at full size was no build's: one analyst's lookups on the sequencer's server made writes four times as slow.
+
+## An instrument first
+
+`bench rise` alternates short idle windows with builds, and draws whole cycles anew for a 95% interval, since slow writes come in bunches. Its control compares the halves of the idle windows.
+A separate control of equal size would have made each run half as long again. Its first version timed the quiet builds first. That warmed the nodes and hid a young process's first build, so they come last.
+
+With 2,000 writes a side an interval is still 15 to 40 points wide. So one run of 15 minutes shows a rise under about 5% to be safe, and cannot tell 10% from 25%. In two of eight runs the control's interval just
+missed zero, on the low side: the first half of an idle window was slower. Something of the cycle before lingers there, which flatters a rise a little.
+
+All rises below are of the write p99, in percent, at 6.7 commits a second. Each is one run on a virtual machine of its own, and those differ in speed several times over.
+The *factor* is a build's time for each row under ingest, over that with none.
+
+## Three designs
+
+All have tasks at nice 10, and a limit on requests in flight for each endpoint that commits use too. The worker steers it by its own latencies, against the best that each size of request has had.
+
+| Design | Folder, narrow | MinIO, narrow | MinIO, wide |
+| --- | --- | --- | --- |
+| The pace, with standing still (`be1085b2`) | +7 (-12 to 28); factor 1.5 | +12 (-6 to 25); 3.8 | +16 (-5 to 30); 3.7 |
+| 1. The limit alone, shrinking at 1.5 times the best latency | +19 (10 to 34); 1.35 | +61 (34 to 87); 1.2 | +19 (7 to 28); 2.3 |
+| **2. That, and standing still** | +6 (-14 to 29); 1.5 | +21 (11 to 33); 1.5 | +8 (-3 to 14); 5.1 |
+| 3. Standing still, one request at a time, and `SCHED_IDLE` | +32 (20 to 42); 1.5 | -1 (-17 to 24); 4.5 | +1 (-7 to 5); 7.6 |
+
+The first and third were throw-away switches on the second, which became `e593ec63`.
+
+- **Standing still earned its place.** Without it the median write rose by 23%, 32% and 14%, and with it by 9%, 9% and 0%. Medians are far steadier than these p99s.
+- **The pace showed no gain that the intervals could confirm,** and on MinIO narrow builds took 2.5 times as long with it. It went, with the writers' times in their tokens. The package has 470 lines now.
+- **The third design is the safest on MinIO.** But one request at a time cannot feed upkeep at ten times the rate, and threads under `SCHED_IDLE` starve beside any busy neighbour. We took a step towards it: the limit shrinks at 1.25 times.
+  Its +32% on a folder was on a machine whose writes took 8 ms, where the few milliseconds that a stop takes to arrive weigh most.
+
+With S3's delay the limit first swung between 1 and 21, and left the worker half idle. The worker's own load and the delay's long tail passed for a queue. So a distant store now has some places whatever it seems to do.
+
+## The sweep
+
+Both sides ran on top of settling by key range. The new one is `e593ec63`.
+
+| Set-up, narrow rows | The pace | Isolation |
+| --- | --- | --- |
+| Separate machines, one store with delay | No rise, as the run was cut off; builds of 20 s | +27 (10 to 40); 19 s |
+| Separate machines, stores apart | +9 (-6 to 23); 25 s | **+256 (38 to 343)**; 10.5 s |
+| One machine, MinIO | Cut off; 50 s | +20 (1 to 40); 15 s |
+| One machine, a folder | Not run | +22 (13 to 33); 8.7 s |
+| Separate machines, ten times the rate | Failed | Failed |
+
+[The manual](../docs/performance/ingest.md) has the wide rows. None of these causes was traced:
+
+- **Stores apart is a loss against the pace.** The commit call rose too, and a locked step took 144 ms, so the log was slow. It shared two cores with the uploads, which builds read. We had made two choices there with no measurement.
+  Only workers on the server's machine stood still. And the sure places, meant for S3, gave this store about three. `aebb4586` undoes both, **and has not been measured.** The unlimited traffic to the data store may also fill the tunnels,
+  which only the pace's second controller would have noticed. If the rise stays, look there.
+- **With S3's delay** writes leave no gaps, and a MinIO of 4 cores stood in for S3. Some fifteen large reads at once can saturate that, while the delay hides its queue from the limit.
+- **On one machine** what is left is the stop's delay, the writers that give no notice, and the entries. The folder gave +6 before settling ran every two seconds, and +22 after, within each other's noise.
+- **Wide builds are slow by the factor** because they take only about a second when quiet. Under ingest they also read each new commit's file, between stops.
+- **At ten times the rate** one worker of 8 cores fell behind with settling under both designs, while only 20 to 45% busy. Lookups were refused for the tail's length, or the store's 32 GB filled up.
+  One machine was not run at that rate.
+
+Not measured: the rise with both indexes ready, and many workers on one endpoint. Each always has one request in flight there, so a hundred can saturate a small store.
+
+## Heavy reads
+
+| Option | Verdict |
+| --- | --- |
+| Threads of low priority in the server | Not built. A starved thread holds up locks, shared loads and the JVM's safepoints. |
+| A few turns to compute | Not built. It misses the S3 client's CPU, and a reader that stalls keeps its turn. |
+| Send them to another server | A lone server has none. |
+| **Meter each request's threads, and let large ones wait between steps (`eb7cad13`)** | Taken. It counts all their CPU, and they hold nothing while they wait. |
+
+| On a folder | No bound, 10 cycles | An eighth of the cores | A quarter |
+| --- | --- | --- | --- |
+| Postcode lookups | +33 (17 to 48); 0.4 s each | +1 (-9 to 15); 3.4 s, on a machine half as fast | +9 (0 to 19), and key lookups +14 (4 to 26); 1.3 s |
+| Scans | +20 (3 to 40); 1.1 s | -1 (-20 to 19); 7.2 s, on that machine | |
+| Stalled downloads | +66 (18 to 158) | +3 (-4 to 11) | |
+| Iceberg plans | +62 (37 to 117); 6 s | **+32 (16 to 47)**; 11.5 s | |
+
+With no bound and S3's delay, lookups gave +143 (67 to 150). We kept the eighth, since the promise comes first. The price is that large reads on a busy sequencer take several times as long, so the goal of 10,000 scattered rows in 2 s
+holds only on other servers. Plans still miss, probably for steps that are too long, or for the delete files that they write. They were measured before the planner could hand out rows.
+
+## Rehearsals
+
+Fresh clusters built both indexes of 10 million rows under ingest, five or six times for each variant, by turns on two machines. Figures are the median and the range.
+
+| Variant | Mean write in the build's first 2 s, over the idle median, ms | First build, s |
+| --- | --- | --- |
+| All three rehearsals | 8.9 (1.3 to 9.5) | 3.6 (2.8 to 3.8) |
+| Not the server's | 11.8 (9.6 to 17.4) | 3.8 (3.1 to 4.3) |
+| Not the worker's | 10.9 (6.6 to 13.1) | 4.8 (4.3 to 6.1) |
+| Not the writer's | 8.8 (5.5 to 10.6) | 3.6 (3.1 to 3.9) |
+| The JDK's ahead-of-time cache in place of the server's and the worker's | 12.1 (11.3 to 15.8) | 4.2 (3.8 to 4.5) |
+
+The server's and the worker's stay. The cache lost [again](first-build.md), though it was trained on this benchmark. The writer's showed nothing and went (`f69c7d7e`).
+The entries that a sequencer [encloses in merges](what-entries-cost-a-write.md#merges) stay for the request that they save for each commit and index, and a part's delayed rows for their 0.2 to 0.5 ms. Neither was measured again.
