@@ -28,6 +28,7 @@ NODE_OPTIONS = [
     "--set=checkpoint_slots=20",
     "--set=task_rows=400",
     "--set=spread_pages=3",
+    "--set=plan_rows_per_match=1",
     "--set=segment_rows=2500",
     "--set=small_run_rows=100",
     "--set=settle_rows_per_key=4",

@@ -14,6 +14,7 @@ from .following import judge_following
 from .instants import judge_freshness, judge_retention
 from .limits import judge_limits
 from .order import HighWater
+from .plans import judge_plans
 from .timeline import Timeline, judge_timeline
 from .verdict import Promise, Verdict
 
@@ -66,6 +67,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     followed = {call.table for call in record if call.kind == "follow"}
     followed_reads = sum(judge_following(by_table[table], verdict) for table in followed)
     verdict.figures = figures(record, all_commits, all_builds, faults)
+    verdict.figures["plans_of_rows"] = judge_plans(record, verdict)
     verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
     return verdict
 

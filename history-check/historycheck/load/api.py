@@ -32,6 +32,7 @@ _ROUTES = {
     "limit": ("POST", "/tables/{table}/indexes/{index}/limit"),
     "verify": ("POST", "/tables/{table}/indexes/{index}/verify"),
     "lookup": ("POST", "/tables/{table}/indexes/{index}/lookup"),
+    "plan": ("POST", "/namespaces/default/tables/{table}@{at}/plan"),
 }
 
 
@@ -43,7 +44,8 @@ class Api:
 
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
-        path = "/v1" + route.format(table=public_name(table), index=note.get("index"))
+        path = "/iceberg/v1" if kind == "plan" else "/v1"
+        path += route.format(table=public_name(table), index=note.get("index"), at=note.get("at"))
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]
@@ -116,6 +118,12 @@ def _decode(request: Json, response: http.client.HTTPResponse, content: bytes, c
             reply.setdefault("instant", int(instant))
         if snapshot := response.getheader("Tidemark-Snapshot"):
             reply["snapshot_id"] = int(snapshot)
+        if "file-scan-tasks" in reply:
+            files = [task["data-file"] for task in reply["file-scan-tasks"]]
+            copied = all("/plans/rows-" in file["file-path"] for file in files)
+            return {"copied_rows": sum(file["record-count"] for file in files)} if copied else {}
+        if isinstance(reply.get("error"), dict) and "filter" in request:
+            return {"error": reply["error"]["type"], "message": reply["error"]["message"]}
         if request.get("addresses") and "rows" in reply:
             # The model knows no addresses, so only their number is judged.
             reply["count"] = len(reply.pop("rows"))

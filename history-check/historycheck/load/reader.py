@@ -24,6 +24,8 @@ class Reader(Client):
                 self.call("table", {}, server=self._server)
             elif draw < 0.28:
                 self._read("scan", self._instant(), {})
+            elif draw < 0.38 and (on_text := [index for index in indexes if index.columns in (["id"], ["postcode"])]):
+                self._plan(self.random.choice(on_text))
             else:
                 index = self.random.choice(indexes)
                 condition = self.table.condition(index.columns, index.layout, self.random)
@@ -33,6 +35,14 @@ class Reader(Client):
         """Keeps the times that a later event has passed, because the instants that they mean can no longer change."""
         events = self.call("timeline", {"limit": 60}, server=self._server).reply.get("events", [])
         self._times = [event["time"] for event in events if event["time"] != events[-1]["time"]]
+
+    def _plan(self, index: Index) -> None:
+        """Has any server plan a lookup again, as an Iceberg scan of the same instant."""
+        value = self.table.value(index.columns[0], self.random)
+        found = self.call("lookup", {"equals": value} | self._instant(), index.note(), self._server)
+        if found.ok and "rows" in found.reply:
+            request = {"filter": {"type": "eq", "term": index.columns[0], "value": value}}
+            self.call("plan", request, {"at": found.reply["instant"], "rows": len(found.reply["rows"])})
 
     def _manner(self, index: Index) -> Json:
         manner: Json = {"order": "index"} if index.layout == "sorted" and self.random.random() < 0.3 else {}
