@@ -152,7 +152,7 @@ class SmallHeapTest {
         table.commit(
                         "files",
                         IntStream.range(0, 30)
-                                .mapToObj(i -> table.upload("rows", "text\n" + i + "\n"))
+                                .mapToObj(i -> table.upload("rows", "text\n" + "v".repeat(50) + i + "\n"))
                                 .toArray(Api.Reply[]::new))
                 .ok();
         ObjectNode request = Json.object();
