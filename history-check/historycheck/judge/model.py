@@ -49,6 +49,9 @@ def _test(request: Json) -> Callable[[Any], bool]:
         return wanted.__contains__
     if "prefix" in request:
         prefix = request["prefix"]
+        if isinstance(prefix, list) and isinstance(prefix[-1], str):
+            last = len(prefix) - 1
+            return lambda value: value[:last] == prefix[:last] and value[last].startswith(prefix[last])
         return lambda value: bool(value[: len(prefix)] == prefix)
     low, high = request.get("from"), request.get("to")
     return lambda value: (low is None or value >= low) and (high is None or value < high)
