@@ -40,11 +40,16 @@ public final class DebtPayer {
 
     public void payInBackground() {
         unreadable.watch(
-                () -> pay(Term.PATIENCE, file -> !unreadable.has(file.source().location())));
+                () -> pay(patience(), file -> !unreadable.has(file.source().location())));
     }
 
     void payNow() {
         pay(Duration.ZERO, file -> true);
+    }
+
+    /** A followed table has no commits for a record to hold up, and every one of its files is debt. */
+    private Duration patience() {
+        return term.state().following() == null ? Term.PATIENCE : Duration.ZERO;
     }
 
     private void pay(Duration patience, Predicate<DataFile> wanted) {
