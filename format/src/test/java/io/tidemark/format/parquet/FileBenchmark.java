@@ -10,6 +10,7 @@ import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.NearStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class FileBenchmark {
     private FileBenchmark(Scheduler scheduler, Path file) {
         this.scheduler = scheduler;
         this.name = file.getFileName().toString();
-        this.store = new ForwardingStore(new FolderStore(file.getParent())) {
+        this.store = new ForwardingStore(new NearStore(new FolderStore(file.getParent()))) {
             @Override
             public void read(Slice slice, String etag, byte[] target, int targetOffset) {
                 bytes.addAndGet(slice.length());
