@@ -64,11 +64,20 @@ final class WarmUp {
         String location = "data/" + number;
         try (Upload upload = store.upload(location)) {
             ParquetWriter file = new ParquetWriter(MadeUpRows.SCHEMA.columns(), upload);
-            rows.next(ROWS_PER_FILE).forEach(file::write);
+            rows.next(ROWS_PER_FILE)
+                    .map(row -> number == FILES - 1 ? withFewValues(row) : row)
+                    .forEach(file::write);
             ParquetSource source = file.finish(location);
             upload.finish();
             return source;
         }
+    }
+
+    /** Gives the column a dictionary, with which Spark and pyarrow begin nearly every chunk. */
+    private static Object[] withFewValues(Object[] row) {
+        return new Object[] {
+            row[0], row[1] instanceof String text ? text.substring(0, Math.min(2, text.length())) : null
+        };
     }
 
     private long build(IndexSpec index, List<ParquetSource> files) {

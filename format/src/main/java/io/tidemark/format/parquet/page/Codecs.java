@@ -49,7 +49,8 @@ public final class Codecs {
         int length = source.remaining();
         int produced = switch (codec) {
             case ZSTD -> decompressZstd(bytes, start, length, target, size);
-            case SNAPPY -> SnappyBlocks.decompressAll(source, target, size) ? size : snappy(bytes, start, length, target, size);
+            case SNAPPY ->
+                SnappyBlocks.decompressAll(source, target, size) ? size : snappy(bytes, start, length, target, size);
             case GZIP ->
                 drain(new GZIPInputStream(new ByteArrayInputStream(bytes, start, length), 1 << 13), target, size);
             case BROTLI -> drain(new BrotliInputStream(new ByteArrayInputStream(bytes, start, length)), target, size);
@@ -74,7 +75,9 @@ public final class Codecs {
 
     /** Snappy's native code trusts the length in its input. */
     private static int snappy(byte[] bytes, int start, int length, byte[] target, int size) throws IOException {
-        return Snappy.uncompressedLength(bytes, start, length) == size ? Snappy.uncompress(bytes, start, length, target, 0) : -1;
+        return Snappy.uncompressedLength(bytes, start, length) == size
+                ? Snappy.uncompress(bytes, start, length, target, 0)
+                : -1;
     }
 
     private static int drain(InputStream stream, byte[] target, int size) throws IOException {

@@ -72,8 +72,7 @@ class SnappyBlocksTest {
         int letters = 2 << random.nextInt(8);
         int longest = 4 << random.nextInt(14);
         while (out.size() < size) {
-            int[] pattern =
-                    random.ints(1 + random.nextInt(longest), 0, letters).toArray();
+            int[] pattern = random.ints(1 + random.nextInt(longest), 0, letters).toArray();
             int length = pattern.length + (random.nextBoolean() ? 0 : random.nextInt(200));
             IntStream.range(0, length).forEach(i -> out.write(pattern[i % pattern.length]));
         }
