@@ -95,12 +95,7 @@ public final class Settling {
         if (!tail.unsettledBy(Long.MAX_VALUE)) {
             return false;
         }
-        // Keys that are only kept for a file that is behind do not count.
-        long keys = tail.log().behind().isEmpty()
-                ? tail.keyCount()
-                : tail.between(tail.log().through(), Long.MAX_VALUE).stream()
-                        .mapToLong(TailCommit::keyCount)
-                        .sum();
+        long keys = unsettledKeys(tail);
         int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
         if (keys > settings.tailHeapKeys() / 2) {
             return true;
@@ -120,13 +115,24 @@ public final class Settling {
                 this::keepUp);
     }
 
-    private void keepUp() {
-        rounds.run(() -> {
-            if (due()) {
-                roundUnlessIndexing();
-            }
-        });
-    }
+    /** A backlog is worked off with no pause. */
+private void keepUp() {
+boolean again;
+do {
+again = rounds.call(() -> due() && roundUnlessIndexing() && unsettledKeys(term.state().tail()) > mostKeys());
+} while (again);
+}
+
+/** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
+private long mostKeys() {
+long usual = term.settings().settleKeys();
+return IndexShare.usable(term.state()) == null ? usual * 3 / 2 : Math.ceilDiv(usual, 8);
+}
+
+/** Keys that are only kept for a file that lags do not count. */
+private static long unsettledKeys(Tail tail) {
+return tail.between(tail.log().through(), Long.MAX_VALUE).stream().mapToLong(TailCommit::keyCount).sum();
+}
 
     /** For the table's upkeep: settles what has not been worth a round, and tries the files that are behind. */
     public void tidy() {
@@ -172,11 +178,13 @@ public final class Settling {
                 && IndexShare.onKey(state).anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0);
     }
 
-    private void roundUnlessIndexing() {
-        if (!keyIndexing.begin()) {
-            round(Effort.BACKGROUND);
-        }
-    }
+    private boolean roundUnlessIndexing() {
+if (keyIndexing.begin()) {
+return false;
+}
+round(Effort.BACKGROUND);
+return true;
+}
 
     private void round(Effort effort) {
 
@@ -187,7 +195,7 @@ public final class Settling {
         unreadable.passOver(() -> {
             try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
                 RoundPlan plan = RoundPlan.of(
-                        job.snapshot(), term.settings().settleKeys() * 3 / 2, file -> !unreadable.has(file));
+                        job.snapshot(), mostKeys(), file -> !unreadable.has(file));
                 List<DeathShard> deaths = plan.keys().isEmpty() ? List.of() : findDeaths(job, plan);
                 job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
             }
