@@ -20,7 +20,7 @@ import java.util.Map;
  * @param settleKeys with this many unsettled keys a round begins even if it must read every key. Such a round settles up to half as many again, and one through the index an eighth.
  * @param settleRowsPerKey such a round counts as quick if it reads at most this many rows for each unsettled key
  * @param keyIndexRows a keyed table of this size that takes writes gets a record-key index unasked
- * @param tailHeapKeys the most unsettled keys of a table that a server holds. Reads that need more are turned away.
+ * @param tailHeapKeys the most unsettled keys of a table that a server holds, by default a quarter of its heap. Reads that need more are turned away.
  * @param fileRows the most rows that compaction puts into one file
  * @param fileBytes the most bytes that it puts into one file
  * @param planRowsPerMatch a plan copies the matching rows if their files have this many rows for each
@@ -49,7 +49,9 @@ public record Settings(
         long spreadPages,
         long openTables,
         long idleMillis) {
-    public static final Settings DEFAULT = new Settings(
+    private static final int TAIL_BYTES_PER_KEY = 9;
+
+public static final Settings DEFAULT = new Settings(
             60_000,
             120_000,
             500,
@@ -61,7 +63,7 @@ public record Settings(
             20_000_000,
             4,
             250_000_000,
-            64_000_000,
+            Runtime.getRuntime().maxMemory() / 4 / TAIL_BYTES_PER_KEY,
             1 << 19,
             512 << 20,
             4096,

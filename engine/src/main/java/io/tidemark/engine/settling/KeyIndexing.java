@@ -15,12 +15,15 @@ import java.util.List;
 public record KeyIndexing(Term term, Builds builds) {
     public static final String NAME = "tidemark_key";
 
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
+    /** Heavy ingest needs the index on a smaller table, whose keys would be read again and again. */
+private static final int ROWS_PER_KEY = 12;
+
+private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
 
     /** Returns whether it planned the index.  */
     boolean begin() {
         TableState state = term.state();
-        boolean wanted = state.files().live().rows() >= term.settings().keyIndexRows()
+        boolean wanted = state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount() >= term.settings().keyIndexRows()
                 && state.findIndex(NAME).isEmpty()
                 && IndexShare.onKey(state).noneMatch(Index::maintained);
         if (wanted) {
