@@ -51,7 +51,7 @@ public record Settings(
         long idleMillis) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
-public static final Settings DEFAULT = new Settings(
+    public static final Settings DEFAULT = new Settings(
             60_000,
             120_000,
             500,

@@ -16,16 +16,18 @@ public record KeyIndexing(Term term, Builds builds) {
     public static final String NAME = "tidemark_key";
 
     /** Heavy ingest needs the index on a smaller table, whose keys would be read again and again. */
-private static final int ROWS_PER_KEY = 12;
+    private static final int ROWS_PER_KEY = 12;
 
-private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
 
     /** Returns whether it planned the index.  */
     boolean begin() {
         TableState state = term.state();
-        boolean wanted = state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount() >= term.settings().keyIndexRows()
-                && state.findIndex(NAME).isEmpty()
-                && IndexShare.onKey(state).noneMatch(Index::maintained);
+        boolean wanted =
+                state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount()
+                                >= term.settings().keyIndexRows()
+                        && state.findIndex(NAME).isEmpty()
+                        && IndexShare.onKey(state).noneMatch(Index::maintained);
         if (wanted) {
             List<String> key =
                     state.schema().keyColumns().stream().map(Column::name).toList();

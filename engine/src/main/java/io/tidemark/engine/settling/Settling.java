@@ -1,19 +1,11 @@
 package io.tidemark.engine.settling;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.folding.DeathMerge;
 import io.tidemark.engine.job.Effort;
-import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
-import io.tidemark.engine.task.Lane;
-import io.tidemark.format.key.HashRange;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeathShard;
 import io.tidemark.timeline.change.DeathsLogged;
 import io.tidemark.timeline.state.DataFile;
@@ -23,12 +15,8 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,7 +85,7 @@ public final class Settling {
         }
         long keys = unsettledKeys(tail);
         int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
-        if (keys > settings.tailHeapKeys() / 2) {
+        if (keys > Math.min(settings.tailHeapKeys() / 2, 2 * settings.settleKeys())) {
             return true;
         }
         if (quick()) {
@@ -116,23 +104,26 @@ public final class Settling {
     }
 
     /** A backlog is worked off with no pause. */
-private void keepUp() {
-boolean again;
-do {
-again = rounds.call(() -> due() && roundUnlessIndexing() && unsettledKeys(term.state().tail()) > mostKeys());
-} while (again);
-}
+    private void keepUp() {
+        boolean again;
+        do {
+            again = rounds.call(() ->
+                    due() && roundUnlessIndexing() && unsettledKeys(term.state().tail()) > mostKeys());
+        } while (again);
+    }
 
-/** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
-private long mostKeys() {
-long usual = term.settings().settleKeys();
-return IndexShare.usable(term.state()) == null ? usual * 3 / 2 : Math.ceilDiv(usual, 8);
-}
+    /** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
+    private long mostKeys() {
+        long usual = term.settings().settleKeys();
+        return IndexShare.usable(term.state()) == null ? usual * 3 / 2 : Math.ceilDiv(usual, 8);
+    }
 
-/** Keys that are only kept for a file that lags do not count. */
-private static long unsettledKeys(Tail tail) {
-return tail.between(tail.log().through(), Long.MAX_VALUE).stream().mapToLong(TailCommit::keyCount).sum();
-}
+    /** Keys that are only kept for a file that lags do not count. */
+    private static long unsettledKeys(Tail tail) {
+        return tail.between(tail.log().through(), Long.MAX_VALUE).stream()
+                .mapToLong(TailCommit::keyCount)
+                .sum();
+    }
 
     /** For the table's upkeep: settles what has not been worth a round, and tries the files that are behind. */
     public void tidy() {
@@ -179,12 +170,12 @@ return tail.between(tail.log().through(), Long.MAX_VALUE).stream().mapToLong(Tai
     }
 
     private boolean roundUnlessIndexing() {
-if (keyIndexing.begin()) {
-return false;
-}
-round(Effort.BACKGROUND);
-return true;
-}
+        if (keyIndexing.begin()) {
+            return false;
+        }
+        round(Effort.BACKGROUND);
+        return true;
+    }
 
     private void round(Effort effort) {
 
@@ -193,84 +184,23 @@ return true;
         }
         lastRoundNanos = term.scheduler().nanoTime();
         unreadable.passOver(() -> {
-            try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
-                RoundPlan plan = RoundPlan.of(
-                        job.snapshot(), mostKeys(), file -> !unreadable.has(file));
-                List<DeathShard> deaths = plan.keys().isEmpty() ? List.of() : findDeaths(job, plan);
-                job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
-            }
+            boolean done;
+            do {
+                done = attempt(effort);
+            } while (!done);
         });
     }
 
-    private List<DeathShard> findDeaths(Job job, RoundPlan plan) {
-        TableState state = job.snapshot();
-
-        List<String> choice = keepers.choose(state);
-        int ranges = choice.size();
-        while (plan.keyCount() / ranges > term.shuffleRows(plan.keyCount())) {
-            ranges *= 2;
-        }
-        List<DealKeys.Done> dealt = deal(job, plan, ranges);
-        Dealt writes = Dealt.join(dealt.stream().map(DealKeys.Done::writes));
-        Dealt sifted = sift(job, plan, writes, ranges);
-        List<DeathShard> pieces = new ArrayList<>(settleRanges(job, plan, choice, ranges, writes, sifted));
-        dealt.forEach(done -> pieces.addAll(done.deaths()));
-        return pieces.size() <= 1 ? pieces : new DeathMerge(term, job).of(pieces);
-    }
-
-    private List<DealKeys.Done> deal(Job job, RoundPlan plan, int ranges) {
-        TaskGroup group = new TaskGroup(Lane.QUICK);
-        int keysPerTask = Math.ceilDiv(term.shuffleRows(plan.keyCount()), 2);
-        return job.awaitAll(plan.stretches(keysPerTask, term.settings().packParts()).stream()
-                .map(stretches -> job.run(new DealKeys(stretches, ranges, job.output()), group))
-                .toList());
-    }
-
-    private Dealt sift(Job job, RoundPlan plan, Dealt writes, int ranges) {
-        long rows = plan.sifted().stream().mapToLong(DataFile::rows).sum();
-        TaskGroup group = new TaskGroup(rows <= term.settings().taskRows() ? Lane.QUICK : Lane.UPKEEP);
-        List<Column> keyColumns = job.snapshot().schema().keyColumns();
-        return Dealt.join(job
-                .awaitAll(Groups.ofRows(plan.sifted(), 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
-                        .map(files -> job.run(
-                                new SiftFiles(keyColumns, files, writes, plan.keyCount(), ranges, job.output()), group))
-                        .toList())
-                .stream());
-    }
-
-    private List<DeathShard> settleRanges(
-            Job job, RoundPlan plan, List<String> choice, int ranges, Dealt writes, Dealt sifted) {
-        IndexShare index = new IndexShare(job.snapshot(), plan.index(), plan.window(), term.settings());
-        TaskGroup group = new TaskGroup(Lane.QUICK);
-        List<CompletableFuture<SettleRange.Done>> tasks = new ArrayList<>();
-        for (int range : IntStream.range(0, ranges)
-                .filter(range -> !writes.range(range).isEmpty())
-                .toArray()) {
-            int keeper = range / (ranges / choice.size());
-            Function<Boolean, CompletableFuture<SettleRange.Done>> run = withAllFiles -> keepers.run(
-                    job,
-                    new SettleRange(
-                            plan.window(),
-                            HashRange.share(keeper, choice.size()),
-                            writes.range(range),
-                            sifted.range(range),
-                            index.in(HashRange.share(range, ranges), withAllFiles),
-                            job.output()),
-                    group,
-                    choice.get(keeper));
-            tasks.add(run.apply(false)
-                    .thenCompose(
-                            done -> done.lacksFiles() ? run.apply(true) : CompletableFuture.completedFuture(done)));
-        }
-        try {
-            return job.awaitAll(tasks).stream()
-                    .flatMap(done -> done.deaths().stream())
-                    .toList();
-        } catch (DamagedObjectException damage) {
-            if (plan.index() instanceof Index probed) {
-                IndexTasks.reportDamage(term, probed.id(), damage.location());
+    /** Returns false if it gave up reading the table's keys, because an index has come that makes this needless. */
+    private boolean attempt(Effort effort) {
+        try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
+            RoundPlan plan = RoundPlan.of(job.snapshot(), mostKeys(), file -> !unreadable.has(file));
+            List<DeathShard> deaths =
+                    plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
+            if (deaths != null) {
+                job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
             }
-            throw damage;
+            return deaths != null;
         }
     }
 }

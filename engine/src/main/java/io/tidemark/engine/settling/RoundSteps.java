@@ -1,0 +1,113 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.folding.DeathMerge;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeathShard;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Has the workers find one round's deaths: deal, sift, probe and merge. */
+record RoundSteps(Term term, Job job, Keepers keepers, RoundPlan plan) {
+    /** Null if the round had better begin again. */
+    @Nullable
+    List<DeathShard> run() {
+        TableState state = job.snapshot();
+
+        List<String> choice = keepers.choose(state);
+        int ranges = choice.size();
+        while (plan.keyCount() / ranges > term.shuffleRows(plan.keyCount())) {
+            ranges *= 2;
+        }
+        List<DealKeys.Done> dealt = deal(ranges);
+        Dealt writes = Dealt.join(dealt.stream().map(DealKeys.Done::writes));
+        Dealt sifted = sift(writes, ranges);
+        if (sifted == null) {
+            return null;
+        }
+        List<DeathShard> pieces = new ArrayList<>(settleRanges(choice, ranges, writes, sifted));
+        dealt.forEach(done -> pieces.addAll(done.deaths()));
+        return pieces.size() <= 1 ? pieces : new DeathMerge(term, job).of(pieces);
+    }
+
+    /** With no index to probe, no worker is better than another. */
+    private CompletableFuture<SettleRange.Done> start(SettleRange task, TaskGroup group, String keeper) {
+        return plan.index() == null ? job.run(task, group) : keepers.run(job, task, group, keeper);
+    }
+
+    private List<DealKeys.Done> deal(int ranges) {
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        int keysPerTask = Math.ceilDiv(term.shuffleRows(plan.keyCount()), 2);
+        return job.awaitAll(plan.stretches(keysPerTask, term.settings().packParts()).stream()
+                .map(stretches -> job.run(new DealKeys(stretches, ranges, job.output()), group))
+                .toList());
+    }
+
+    private @Nullable Dealt sift(Dealt writes, int ranges) {
+        long rows = plan.sifted().stream().mapToLong(DataFile::rows).sum();
+        TaskGroup group = new TaskGroup(rows <= term.settings().taskRows() ? Lane.QUICK : Lane.UPKEEP);
+        List<Column> keyColumns = job.snapshot().schema().keyColumns();
+        List<CompletableFuture<Dealt>> tasks =
+                Groups.ofRows(plan.sifted(), 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
+                        .map(files -> job.run(
+                                new SiftFiles(keyColumns, files, writes, plan.keyCount(), ranges, job.output()), group))
+                        .map(job::vital)
+                        .toList();
+        List<Dealt> found = new ArrayList<>();
+        for (CompletableFuture<Dealt> task : tasks) {
+            if (plan.index() == null && IndexShare.usable(term.state()) != null) {
+                return null;
+            }
+            found.add(job.await(task));
+        }
+        return Dealt.join(found.stream());
+    }
+
+    private List<DeathShard> settleRanges(List<String> choice, int ranges, Dealt writes, Dealt sifted) {
+        IndexShare index = new IndexShare(job.snapshot(), plan.index(), plan.window(), term.settings());
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        List<CompletableFuture<SettleRange.Done>> tasks = new ArrayList<>();
+        for (int range : IntStream.range(0, ranges)
+                .filter(range -> !writes.range(range).isEmpty())
+                .toArray()) {
+            int keeper = range / (ranges / choice.size());
+            Function<Boolean, CompletableFuture<SettleRange.Done>> run = withAllFiles -> start(
+                    new SettleRange(
+                            plan.window(),
+                            HashRange.share(keeper, choice.size()),
+                            writes.range(range),
+                            sifted.range(range),
+                            index.in(HashRange.share(range, ranges), withAllFiles),
+                            job.output()),
+                    group,
+                    choice.get(keeper));
+            tasks.add(run.apply(false)
+                    .thenCompose(
+                            done -> done.lacksFiles() ? run.apply(true) : CompletableFuture.completedFuture(done)));
+        }
+        try {
+            return job.awaitAll(tasks).stream()
+                    .flatMap(done -> done.deaths().stream())
+                    .toList();
+        } catch (DamagedObjectException damage) {
+            if (plan.index() instanceof Index probed) {
+                IndexTasks.reportDamage(term, probed.id(), damage.location());
+            }
+            throw damage;
+        }
+    }
+}
