@@ -17,3 +17,5 @@ deletion vectors alone say which rows are dead, and no tail is needed.
 
 The price is time. A step of a million entries every half second needs over four hours for 30 billion rows, and starts again
 after a failover. The state does not remember whether a table had a first import, so every record-key index is searched.
+
+The steps did not last at full size: see [verifying at any size](verifying-at-any-size.md).

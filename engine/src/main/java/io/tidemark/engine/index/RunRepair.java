@@ -123,7 +123,8 @@ final class RunRepair {
         long rows = files.stream().mapToLong(file -> file.source().rows()).sum();
         double taskRows = Math.max(term.taskRows(rows), rows / MOST_TASKS);
         double taskFiles = Math.max(IndexTasks.FILES_PER_TASK, files.size() / MOST_TASKS);
-        TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+        // Lookups and settling may be waiting, so these go ahead of long merges.
+        TaskGroup tasks = new TaskGroup(Lane.UPKEEP, true);
         return job
                 .awaitAll(
                         Groups.packed(files, file -> Math.max(file.source().rows() / taskRows, 1 / taskFiles)).stream()

@@ -21,11 +21,6 @@ final class GrowthMutations {
                     "Let any output count",
                     new Edit("Compacted", "input != null && input.upserted()", "true")),
             new Mutation(
-                    "count-lag",
-                    "The count waits for files that are settled less far than the others",
-                    "Count at once",
-                    new Edit("DuplicateReport", "|| lags(state.tail(), file)", "")),
-            new Mutation(
                     "large-merge-retained",
                     "A recorded merge keeps the entries of removed but retained files",
                     "Drop those of every removed file",
