@@ -29,6 +29,9 @@ import java.util.List;
 public final class TableJobs {
     private static final Duration TICK = Duration.ofSeconds(1);
 
+    /** A large lookup opens every small file, so heavy ingest brings the next round forward. */
+    private static final int MANY_NEW_FILES = 512;
+
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     /** No record says when cleanup last ran, so a term's first round comes after this share of the interval. */
@@ -44,9 +47,11 @@ public final class TableJobs {
     private final Cleanup cleanup;
     private final Checkpoints checkpoints;
     private final Rounds compactRounds;
+    private final Rounds digestRounds;
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
     private final Rounds versionRounds;
+    private volatile long fileIdsAtLastRound;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
@@ -59,7 +64,9 @@ public final class TableJobs {
         this.compaction = new Compaction(term, unreadable);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
+        this.fileIdsAtLastRound = term.state().files().nextId();
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
+        this.digestRounds = new Rounds(term, sinceLastUpkeep());
         Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, headStart);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
@@ -77,6 +84,7 @@ public final class TableJobs {
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
                 this::compactIfDue);
+        term.whenever("Joining the small files of" + table, this::manyFilesAreNew, TICK, this::compactInBackground);
         // Apart from the rest of cleanup, which may wait for a long job's pin.
         lifetime.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
             if (expireRounds.due(cleanInterval())) {
@@ -127,17 +135,28 @@ public final class TableJobs {
         }
     }
 
+    private boolean manyFilesAreNew() {
+        return term.state().following() == null && term.state().files().nextId() - fileIdsAtLastRound >= MANY_NEW_FILES;
+    }
+
     private void compactIfDue() {
-        if (!compactRounds.due(upkeepInterval())) {
-            return;
+        if (compactRounds.due(upkeepInterval())) {
+            compactInBackground();
         }
+    }
+
+    private void compactInBackground() {
         compactRounds.run(() -> {
+            fileIdsAtLastRound = term.state().files().nextId();
             if (term.state().following() != null) {
                 return;
             }
             Lifetime lifetime = term.lifetime();
             keyIndexing.dropIfUseless();
-            lifetime.attempt("Taking digests", digests::round);
+            if (digestRounds.due(upkeepInterval())) {
+                digestRounds.run(() -> lifetime.attempt("Taking digests", digests::round));
+            }
+
             lifetime.attempt("Settling", settling::tidy);
             lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND));
             compaction.round(Effort.BACKGROUND);

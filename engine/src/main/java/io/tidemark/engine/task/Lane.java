@@ -4,8 +4,14 @@ package io.tidemark.engine.task;
 public enum Lane {
     /** Takes milliseconds, and keeps lookups cheap. Runs beside a worker's slots, so it never waits for a long task. */
     QUICK,
-    /** Settling, compaction, large merges and cleanup. */
+    /** Part of a large read. It runs beside the slots too, and with requests of its own, so that it cannot hold up settling. */
+    READ,
+    /** Compaction, large merges and cleanup. */
     UPKEEP,
     /** A backfill. */
-    BUILD
+    BUILD;
+
+    public boolean takesSlot() {
+        return this == UPKEEP || this == BUILD;
+    }
 }

@@ -44,14 +44,17 @@ final class Seat {
     }
 
     boolean hasRoom(Lane lane) {
-        return lane == Lane.QUICK
-                ? leases.size() - busySlots() < Math.max(LEAST_QUICK_TASKS, slots)
-                : busySlots() < slots;
+        return lane.takesSlot()
+                ? busySlots() < slots
+                : leases.values().stream()
+                                .filter(lease -> lease.ticket().group.lane == lane)
+                                .count()
+                        < Math.max(LEAST_QUICK_TASKS, slots);
     }
 
     long busySlots() {
         return leases.values().stream()
-                .filter(lease -> lease.ticket().group.lane != Lane.QUICK)
+                .filter(lease -> lease.ticket().group.lane.takesSlot())
                 .count();
     }
 

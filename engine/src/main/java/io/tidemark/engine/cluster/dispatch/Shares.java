@@ -67,8 +67,8 @@ final class Shares {
         int upkeep = queue(Lane.UPKEEP).running();
         boolean upkeepIsOwed = upkeep * 10 < (upkeep + queue(Lane.BUILD).running()) * upkeepTenths();
         for (Lane lane : upkeepIsOwed
-                ? List.of(Lane.QUICK, Lane.UPKEEP, Lane.BUILD)
-                : List.of(Lane.QUICK, Lane.BUILD, Lane.UPKEEP)) {
+                ? List.of(Lane.QUICK, Lane.READ, Lane.UPKEEP, Lane.BUILD)
+                : List.of(Lane.QUICK, Lane.READ, Lane.BUILD, Lane.UPKEEP)) {
             if (queue(lane).waiting() > 0
                     && seat.hasRoom(lane)
                     && !(lane == Lane.BUILD && spread == Spread.EVEN && hasItsShare(seat))
@@ -81,7 +81,7 @@ final class Shares {
 
     private boolean mayRun(Lane lane, String table) {
         return switch (lane) {
-            case QUICK -> true;
+            case QUICK, READ -> true;
             case UPKEEP ->
                 scheduler.nanoTime() - reservedForBuildsUntilNanos >= 0
                         || queue(lane).running() < tenths(upkeepTenths());

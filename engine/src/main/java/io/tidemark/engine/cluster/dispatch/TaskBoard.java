@@ -98,7 +98,7 @@ public final class TaskBoard {
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), false, 0);
+                return new Message.Assignments(List.of(), false, false, 0);
             }
             seat.sequence = poll.sequence();
             shares.slots += poll.slots() - seat.slots;
@@ -116,12 +116,11 @@ public final class TaskBoard {
             busy = !seat.leases.isEmpty();
         }
         awaitNews(seat, reply, standsStill && busy);
-        boolean limited;
+        boolean behind;
         long standstillNanos = standsStill ? writes.standstill().toNanos() : 0;
         synchronized (this) {
             reply.complete(Map.of());
-            // No limit may let a tail grow for good.
-            limited = writes.commitsFlow() && !shares.anyIsBehind();
+            behind = shares.anyIsBehind();
             seat.toldToStandUntilNanos = scheduler.nanoTime() + standstillNanos;
         }
         return new Message.Assignments(
@@ -129,7 +128,8 @@ public final class TaskBoard {
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
                         .toList(),
-                limited,
+                writes.commitsFlow(),
+                behind,
                 standstillNanos);
     }
 

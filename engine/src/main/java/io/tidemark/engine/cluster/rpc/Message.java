@@ -57,8 +57,11 @@ public sealed interface Message {
 
     record Report(String worker, long task, Result result) implements Message {}
 
-    /** @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise */
-    record Assignments(List<Assignment> tasks, boolean limitRequests, long standstillNanos) {}
+    /**
+     * @param upkeepIsBehind its requests are then not limited, as no limit may let a tail grow for good
+     * @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise
+     */
+    record Assignments(List<Assignment> tasks, boolean limitRequests, boolean upkeepIsBehind, long standstillNanos) {}
 
     record Assignment(long id, Lane lane, byte[] task) {}
 

@@ -15,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Gives a table's reads to the workers that poll this server. Each worker has one of their tasks at a time, on all its cores,
- * so its other quick tasks never wait behind a large read.
+ * Gives a table's reads to the workers that poll this server. Each worker has one of their tasks at a time, on all its cores.
  */
 final class BoardReadWorkers implements ReadWorkers {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -57,7 +56,7 @@ final class BoardReadWorkers implements ReadWorkers {
     }
 
     private <R> Optional<R> run(Task<R> task, String worker) {
-        CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.QUICK), worker);
+        CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.READ), worker);
         try {
             return endsInTime(running, scheduler.nanoTime())
                     ? Optional.of(scheduler.await(running))

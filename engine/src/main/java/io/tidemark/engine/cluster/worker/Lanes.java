@@ -17,17 +17,21 @@ final class Lanes {
 
     private final Standstill standstill;
     private final NodeContext quick;
+    private final NodeContext read;
     private final NodeContext upkeep;
     private final NodeContext build;
     private volatile long commitsFlowUntilNanos;
+    private volatile long behindUntilNanos;
 
     Lanes(NodeContext node, Scheduler forTasks) {
         standstill = new Standstill(forTasks);
         commitsFlowUntilNanos = standstill.nanoTime();
-        // Quick tasks have limits of their own, so they never wait behind a long task's requests.
-        quick = node.with(standstill, new LimitedStore(node.store(), standstill, this::commitsFlow));
+        behindUntilNanos = commitsFlowUntilNanos;
+        // Each lane has limits of its own, so it never waits behind another's requests.
+        quick = node.with(standstill, new LimitedStore(node.store(), standstill, this::limitsUpkeep));
+        read = node.with(standstill, new LimitedStore(node.store(), standstill, this::commitsFlow));
         LimitedStore ofSlots = new LimitedStore(node.store(), standstill, this::commitsFlow);
-        upkeep = node.with(standstill, ofSlots);
+        upkeep = node.with(standstill, new LimitedStore(node.store(), standstill, this::limitsUpkeep));
         build = node.with(standstill, ofSlots);
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
@@ -41,14 +45,22 @@ final class Lanes {
         if (reply.limitRequests()) {
             commitsFlowUntilNanos = standstill.nanoTime() + FLOW_MEMORY_NANOS;
         }
+        if (reply.upkeepIsBehind()) {
+            behindUntilNanos = standstill.nanoTime() + FLOW_MEMORY_NANOS;
+        }
     }
 
     NodeContext contextOf(Lane lane) {
         return switch (lane) {
             case QUICK -> quick;
+            case READ -> read;
             case UPKEEP -> upkeep;
             case BUILD -> build;
         };
+    }
+
+    private boolean limitsUpkeep() {
+        return commitsFlow() && behindUntilNanos - standstill.nanoTime() <= 0;
     }
 
     private boolean commitsFlow() {

@@ -9,7 +9,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.net.URI;
@@ -97,7 +96,7 @@ final class ServerLink {
         try {
             Supplier<Result> work = () -> Result.of(() -> lifetime.excusedAtEnd(() -> run(assignment)));
             report(new Message.Report(
-                    worker, assignment.id(), assignment.lane() == Lane.QUICK ? work.get() : inSlot(work)));
+                    worker, assignment.id(), assignment.lane().takesSlot() ? inSlot(work) : work.get()));
         } finally {
             unreported.remove(assignment.id());
         }

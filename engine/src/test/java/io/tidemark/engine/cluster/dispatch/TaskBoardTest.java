@@ -105,9 +105,10 @@ class TaskBoardTest {
     }
 
     @Test
-    void requestsAreLimitedWhileCommitsFlowAndNoTableIsBehind() {
-        Supplier<Boolean> flow = () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
-                .limitRequests();
+    void workersLearnWhetherCommitsFlowAndWhetherATableIsBehind() {
+        Supplier<Message.Assignments> reply =
+                () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null));
+        Supplier<Boolean> flow = () -> reply.get().limitRequests();
         writes.commitEnds();
         assertThat(flow.get()).isFalse();
         writes.commitEnds();
@@ -115,10 +116,13 @@ class TaskBoardTest {
         pass(Duration.ofSeconds(2));
         assertThat(flow.get()).isFalse();
 
+        assertThat(reply.get().upkeepIsBehind()).isFalse();
         board.noteBehind("t");
         writes.commitEnds();
         writes.commitEnds();
-        assertThat(flow.get()).isFalse();
+        assertThat(reply.get())
+                .matches(Message.Assignments::upkeepIsBehind)
+                .matches(Message.Assignments::limitRequests);
     }
 
     @Test
