@@ -14,19 +14,28 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns entries into live rows with no read of a data file. An entry has the record key that the rule of liveness may ask for. */
 final class CoveredRows {
+    private record Suspect(Entry entry, FileCheck check, int position) {}
+
     private final TableView view;
-    private final List<Column> keyColumns;
-    private final EntryDecoder values;
-    private final EntryDecoder recordKeys;
+    private final int wantedColumns;
+    /** Gives the wanted columns, and then the record key's. */
+    private final EntryDecoder decoder;
+
+    private final @Nullable KeyEncoder recordKeys;
 
     CoveredRows(TableView view, IndexSpec index, List<Column> wanted) {
         this.view = view;
-        this.keyColumns = view.state().schema().keyColumns();
-        this.values = new EntryDecoder(index, wanted);
-        this.recordKeys = new EntryDecoder(index, keyColumns);
+        List<Column> keyColumns = view.state().schema().keyColumns();
+        this.wantedColumns = wanted.size();
+        this.decoder = new EntryDecoder(
+                index, Stream.concat(wanted.stream(), keyColumns.stream()).toList());
+        this.recordKeys = keyColumns.isEmpty() ? null : new KeyEncoder(keyColumns);
     }
 
     static boolean possible(IndexSpec index, Schema schema, List<Column> wanted) {
@@ -42,7 +51,6 @@ final class CoveredRows {
                 .toList();
         List<FileCheck> checks = view.liveness().check(files, addresses);
 
-        record Suspect(Entry entry, FileCheck check, int position) {}
         List<Suspect> left = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
             FileCheck check = checks.get(Arrays.binarySearch(fileIds, Address.fileId(entry.address())));
@@ -51,21 +59,27 @@ final class CoveredRows {
                 left.add(new Suspect(entry, check, position));
             }
         }
-        KeyEncoder encoder = keyColumns.isEmpty() ? null : new KeyEncoder(keyColumns);
-        for (Suspect row : left) {
-            if (encoder != null && row.check().needsKey(row.position())) {
-                byte[] key = encoder.encode(decode(recordKeys, row.entry(), row.check()));
-                row.check().offer(row.position(), key, 0, key.length);
-            }
-        }
+        List<Row> rows = left.stream().map(this::decodeAndOffer).toList();
         view.liveness().confirm(checks);
-        return left.stream()
-                .filter(row -> !row.check().kills(row.position()))
-                .map(row -> new Row(
-                        row.entry().address(),
-                        decode(values, row.entry(), row.check()),
-                        row.entry().key()))
+        return IntStream.range(0, rows.size())
+                .filter(i -> !left.get(i).check().kills(left.get(i).position()))
+                .mapToObj(rows::get)
                 .toList();
+    }
+
+    private Row decodeAndOffer(Suspect row) {
+        Object[] values = new Object[0];
+        if (recordKeys != null && row.check().needsKey(row.position())) {
+            values = decode(row);
+            byte[] key = recordKeys.encode(Arrays.copyOfRange(values, wantedColumns, values.length));
+            row.check().offer(row.position(), key, 0, key.length);
+        } else if (wantedColumns > 0) {
+            values = decode(row);
+        }
+        return new Row(
+                row.entry().address(),
+                Arrays.copyOf(values, wantedColumns),
+                row.entry().key());
     }
 
     private static long[] distinctFiles(long[] addresses) {
@@ -79,12 +93,12 @@ final class CoveredRows {
         return Arrays.copyOf(ids, count);
     }
 
-    private static Object[] decode(EntryDecoder decoder, Entry entry, FileCheck check) {
+    private Object[] decode(Suspect row) {
         try {
-            return decoder.decode(entry.key());
+            return decoder.decode(row.entry().key());
         } catch (IllegalArgumentException e) {
             throw new DamagedObjectException(
-                    check.file().source().location(), "a value is unfit: " + e.getMessage(), e);
+                    row.check().file().source().location(), "a value is unfit: " + e.getMessage(), e);
         }
     }
 }
