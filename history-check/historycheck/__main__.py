@@ -72,6 +72,7 @@ def _parser() -> argparse.ArgumentParser:
     load.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables"
     )
+    load.add_argument("--bulk-rows", type=int, default=0, help="adds a keyed table of this size (default: none)")
 
     program = argparse.ArgumentParser(add_help=False)
     program.add_argument(
@@ -95,6 +96,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--servers", type=int, default=3, help="(default: 3)")
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
     run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")
+    run.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="overrides a node setting")
     run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
 
     remote = commands.add_parser("record", parents=[load], help="record a running cluster; SIGTERM ends the load early")

@@ -219,6 +219,21 @@ class JudgeTest(unittest.TestCase):
             sample.faults.append(Fault("clock-jump", 1, 2, ["s"], clock_seconds))
             self.assertEqual(passes, sample.verdict().passed)
 
+    def test_an_index_with_no_debt_must_answer_at_the_first_try(self) -> None:
+        sample = Sample()
+        sample.doctor("prefix", {"error": "unavailable"}, 503)
+        self.assertEqual([Promise.RECOVERS], list(sample.verdict().violations))
+
+    def test_a_plan_copies_the_rows_of_its_lookup_and_meets_no_bug(self) -> None:
+        for reply, status_code, broken in (
+            ({"copied_rows": 2}, 200, []),
+            ({"copied_rows": 3}, 200, [Promise.EXACT]),
+            ({"error": "InternalServerError"}, 500, [Promise.HONEST_ERRORS]),
+        ):
+            sample = Sample()
+            sample.add("rows", "plan", {}, reply, {"at": 3, "rows": 2}, status_code)
+            self.assertEqual(broken, list(sample.verdict().violations))
+
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
         sample = Sample()
         sample.faults.append(Fault("exited-unasked", 1, 1, ["s"]))

@@ -32,6 +32,7 @@ NODE_OPTIONS = [
     "--set=segment_rows=2500",
     "--set=small_run_rows=100",
     "--set=settle_rows_per_key=4",
+    "--set=key_index_rows=2800",
     "--set=tail_heap_keys=300",
     "--set=pack_parts=4",
     "--set=file_rows=500",
@@ -44,7 +45,7 @@ _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOu
 class Cluster:
     """If `separate`, each node has a network namespace and a disk of its own. Otherwise all are on loopback."""
 
-    def __init__(self, program: Path, folder: Path, separate: bool, faketime: Path | None) -> None:
+    def __init__(self, program: Path, folder: Path, separate: bool, faketime: Path | None, settings: list[str]) -> None:
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
@@ -56,6 +57,7 @@ class Cluster:
         self._program = program
         self._folder = folder
         self._faketime = faketime
+        self._overrides = [f"--set={setting}" for setting in settings]
         self._ports = free_ports()
         self._cleanup = contextlib.ExitStack()
         self._minio_port: int | None = None
@@ -117,7 +119,7 @@ class Cluster:
         store = f"s3://{BUCKET}/tidemark" if self._minio_port else self._folder / "store" / "tidemark"
         node.command += [str(self._program), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
-        node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
+        node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS, *self._overrides]
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
         node.start()
         self._cleanup.callback(node.kill)

@@ -17,13 +17,13 @@ async def trial(folder: Path, options: Namespace) -> None:
     this = asyncio.current_task()
     assert this
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
-    cluster = Cluster(options.program, folder / "cluster", options.separate, options.faketime)
+    cluster = Cluster(options.program, folder / "cluster", options.separate, options.faketime, options.set)
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
         arguments += [f"--java-writer={cluster.java_writer.url}", f"--lull={options.lull}"]
-        arguments += [f"--source={cluster.source}"]
+        arguments += [f"--source={cluster.source}", f"--bulk-rows={options.bulk_rows}"]
         clients = await asyncio.create_subprocess_exec(
             sys.executable,
             "-m",

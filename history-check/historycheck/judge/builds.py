@@ -60,7 +60,9 @@ def judge_build(build: Build, verdict: Verdict) -> None:
         verdict.require(Promise.STATES_ARE_FINAL, call.error != "not_found", call, "lost an index that nobody dropped")
         if call.kind == "verify" and call.ok:
             verdict.require(Promise.EXACT, call.reply["exact"], call, "found", call.reply)
-        if call.note.get("quiet"):
+        if call.note.get("quiet") and call.unknown:
+            verdict.require(Promise.RECOVERS, False, call, "got no answer once all debt was paid:", call.reply)
+        elif call.note.get("quiet"):
             scanned = call.reply.get("stats", {}).get("files_scanned")
             verdict.require(Promise.INDEX_ANSWERS, scanned == 0, call, "scanned", scanned, "files")
 

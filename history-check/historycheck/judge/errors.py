@@ -30,7 +30,7 @@ def judge_errors(
     for call in calls:
         # A lookup that waited while its index's name passed to another index may not fit that one.
         overtaken = call.kind == "lookup" and call.line not in own_index and call.error == "invalid"
-        # Iceberg's protocol has errors of its own.
+        # Iceberg's protocol has errors of its own, which the judge of plans knows.
         if call.status != NO_REPLY and not overtaken and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
             verdict.require(promise, possible, call, call.reply if not call.ok else "")

@@ -37,6 +37,13 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
             for build, last in ends
             for call in build.calls
         ),
+        "counts": sum(bool(call.request.get("count")) for call in lookups),
+        "lookups_in_covering_indexes": sum(
+            call.ok and call.kind == "lookup" for build in builds if build.include for call in build.calls
+        ),
+        "automatic_key_indexes": _automatic_key_indexes(calls),
+        "most_unsettled_keys": max(call.reply.get("unsettled_keys", 0) for call in calls),
+        "reads_turned_away_for_settling": sum("to be settled" in call.reply.get("message", "") for call in calls),
         "lookups_by_time": sum("at_time" in call.request for call in lookups),
         "lookups_in_added_columns": sum(
             call.ok and call.kind == "lookup"
@@ -51,6 +58,13 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "bytes_from_peers": _bytes_from_peers(totals),
         "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
     } | _pauses(calls, acknowledged, faults)
+
+
+def _automatic_key_indexes(calls: list[Call]) -> int:
+    """How many were seen to be ready."""
+    listed = ((call.table, index) for call in calls if call.kind == "table" for index in call.reply.get("indexes", []))
+    automatic = ((table, index) for table, index in listed if index["name"] == "tidemark_key")
+    return len({(table, index["plan_instant"]) for table, index in automatic if index["state"] == "ready"})
 
 
 def _despite_worker_faults(builds: list[Build], faults: list[Fault], workers: set[str]) -> int:

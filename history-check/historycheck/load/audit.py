@@ -22,13 +22,17 @@ def audit(builder: Builder, lull_seconds: float) -> None:
     if lull_seconds:
         _build_with_a_lull(builder, lull_seconds)
     for index in builder.session.indexes:
-        if _becomes_ready(builder, index):
+        if becomes_ready(builder, index):
             _look_up_everywhere(builder, index, quiet=True)
             builder.insist("verify", {}, index.note())
-    for server in builder.run.servers:
-        builder.insist("scan", {}, {"final": True}, server)
-    builder.insist("scan", {"at": builder.session.latest_instant})
-    builder.insist("table", {})
+    scan_everywhere(builder)
+
+
+def scan_everywhere(client: Client) -> None:
+    for server in client.run.servers:
+        client.insist("scan", {}, {"final": True}, server)
+    client.insist("scan", {"at": client.session.latest_instant})
+    client.insist("table", {})
 
 
 def _build_beside_a_compaction(builder: Builder) -> None:
@@ -36,7 +40,7 @@ def _build_beside_a_compaction(builder: Builder) -> None:
     with ThreadPoolExecutor() as threads:
         compaction = threads.submit(Client(builder.session, "compactor").insist, "compact", {"purge": True})
         index = builder.create(max_rows_per_second=None)
-        ready = _becomes_ready(builder, index)
+        ready = becomes_ready(builder, index)
         while ready and not compaction.done():
             _look_up_everywhere(builder, index, quiet=True)
         compaction.result()
@@ -51,7 +55,7 @@ def _build_with_a_lull(builder: Builder, seconds: float) -> None:
     builder.insist("limit", {"max_rows_per_second": None}, index.note())
 
 
-def _becomes_ready(builder: Builder, index: Index) -> bool:
+def becomes_ready(builder: Builder, index: Index) -> bool:
     """Waits until the index has no debt, after which it alone must answer."""
     while True:
         status = builder.insist("status", {}, index.note())

@@ -10,6 +10,7 @@ from functools import partial
 from ..record import NO_REPLY, Call, Recorder, now
 from .api import Api
 from .audit import audit
+from .bulk import Bulk
 from .flicker import flicker
 from .follower import Follower
 from .lake import Lake
@@ -17,7 +18,7 @@ from .operator import Builder, Janitor
 from .reader import Reader
 from .recycler import recycle
 from .session import Client, GaveUp, Run, Session
-from .tables import ALL_COLUMNS, tables
+from .tables import ALL_COLUMNS, bulk_table, tables
 from .writer import Writer
 
 LOAD_BEGINS = "The load begins."
@@ -31,6 +32,8 @@ def record(options: Namespace) -> None:
     lake = Lake(options.lake) if options.lake else None
     run = Run(api, options.url, lake, options.seed, options.rate, deadline=now() + _PATIENCE_SECONDS)
     sessions = [Session(run, table) for table in tables(options.seed)]
+    large = [Session(run, bulk_table(options.seed, options.bulk_rows))] if options.bulk_rows else []
+    bulks = [Bulk(session) for session in large]
     followers = [Follower(run, options.source)] if options.source else []
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
@@ -40,18 +43,20 @@ def record(options: Namespace) -> None:
         run.stopping.set()
 
     try:
-        _together(run, [*(partial(_create, session) for session in sessions), *(one.create for one in followers)])
+        _together(run, [*(partial(_create, one) for one in sessions + large), *(one.create for one in followers)])
+        _together(run, (bulk.build for bulk in bulks))
         run.deadline = float("inf")
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
         clients = [work for builder in builders for work in _clients(builder)]
         clients += [partial(_read_totals, run, worker) for worker in options.worker]
         clients += [work for follower in followers for work in follower.clients()]
+        clients += [work for bulk in bulks for work in bulk.clients()]
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
         _together(run, (partial(audit, builder, options.lull) for builder in builders))
-        _together(run, (follower.audit for follower in followers))
+        _together(run, [*(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
     finally:

@@ -34,9 +34,12 @@ class Builder(Client):
         taken = [index.columns for index in self.indexes]
         possible = [choice for choice in INDEXES if set(choice[0]) <= set(self.session.columns)]
         columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
-        build = next(self.session.builds)
         wanted = self.random.choice(INCLUDES) if layout == "sorted" else []
         include = [name for name in wanted if name in self.session.columns]
+        return self.define(columns, layout, include, max_rows_per_second)
+
+    def define(self, columns: list[str], layout: str, include: list[str], max_rows_per_second: int | None) -> Index:
+        build = next(self.session.builds)
         index = Index(self._free_names.pop() if self._free_names else f"index_{build}", build, columns, layout, include)
         request = {"name": index.name, "columns": columns, "layout": layout, "max_rows_per_second": max_rows_per_second}
         self._change("create_index", request | ({"include": include} if include else {}), index)

@@ -121,3 +121,8 @@ def tables(seed: int) -> list[Table]:
         Table(f"{prefix}_events", ["id", "seq"], 600, retain_seconds=90, request_seconds=86400, most_rows_per_part=10),
         Table(f"{prefix}_scans", [], 1000, retain_seconds=5, request_seconds=12, most_rows_per_part=2),
     ]
+
+
+def bulk_table(seed: int, rows: int) -> Table:
+    name = f"{name_prefix(seed)}_bulk"
+    return Table(name, ["id"], rows, retain_seconds=30, request_seconds=86400, most_rows_per_part=300)

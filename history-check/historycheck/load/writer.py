@@ -32,7 +32,8 @@ class Writer(Client):
         """Gives the first builds many files to index. With a lake, a first import, whose repeated keys stay."""
         numbers = [*range(self.table.ids), *range(0, self.table.ids, 50)]
         rows = [(f"S{number}", *self._row(COLUMNS)[1:]) for number in numbers]
-        groups = [rows[start : start + 150] for start in range(0, len(rows), 150)]
+        size = max(150, self.table.ids // 20)
+        groups = [rows[start : start + size] for start in range(0, len(rows), size)]
         files = [self._file(group) for group in groups]
         if all(files):
             self.insist("commit", {"request_id": self._unique(), "files": files})
