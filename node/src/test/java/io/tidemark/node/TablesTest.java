@@ -299,6 +299,9 @@ class TablesTest {
         assertThat(table.post("/compact", "").fails(500, "damaged"))
                 .contains(lost.getFileName().toString());
         assertThat(table.get("").ok().get("files").asInt()).isEqualTo(2);
+        assertThat(table.post("/compact", "").fails(500, "damaged"))
+                .contains(lost.getFileName().toString());
+        assertThat(table.get("").ok().get("files").asInt()).isEqualTo(2);
     }
 
     private static Api seeing(Api table) {

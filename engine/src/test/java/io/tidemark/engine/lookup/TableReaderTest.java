@@ -306,8 +306,10 @@ class TableReaderTest {
                 .hasValue(2);
     }
 
-    @Test
-    void aKeyWithVeryManyDeadVersionsIsNoDuplicate() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyWithVeryManyDeadVersionsIsNoDuplicate(boolean onWorkers) {
+        table.hasWorkers = onWorkers;
         List<Object[]> imported = List.of(row("a", "A"), row("a", "A"));
         table.firstImport(imported, imported);
         table.upsert(Stream.generate(() -> row("hot", "B"))

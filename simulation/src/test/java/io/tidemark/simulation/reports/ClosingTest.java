@@ -34,8 +34,8 @@ class ClosingTest {
 
     /** With three files a commit, the debt comes faster than the two workers can pay it. */
     @ParameterizedTest
-    @CsvSource({"1, 1, 10", "4, 3, 30"})
-    void theBuildEndsAndNoCommitWaitsASecond(long seed, int filesOfACommit, int mostSeconds) {
+    @CsvSource({"1, 1", "4, 3"})
+    void theBuildEndsAndNoCommitWaitsASecond(long seed, int filesOfACommit) {
         Story.tell(seed, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             story.write(row(0, "first"));
             List<Client> writers = startWriters(story, filesOfACommit);
@@ -46,7 +46,7 @@ class ClosingTest {
             story.await(
                     "the index",
                     () -> isReady(story)
-                            || story.client.process().since(startNanos).toSeconds() > mostSeconds);
+                            || story.client.process().since(startNanos).toSeconds() > 10);
             writers.forEach(writer -> writer.process().kill());
 
             assertThat(isReady(story)).isTrue();
