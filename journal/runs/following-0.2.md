@@ -46,3 +46,6 @@ It shares the writer's cores and disk, and what piles up in a frozen window is f
 | Commits alone, and followed | p50 | p90 | p99 | Rise of p99, with its 95% interval |
 | --- | --- | --- | --- | --- |
 | 2,310 and 2,263 | 59.9 and 59.8 ms | 67.3 and 67.4 ms | 79 and 89 ms | 12% (0 to 22%) |
+
+A second run with `--builds 5 --cycles 80 --merge-count 400`, after debt stopped waiting for a put, began in 15.5 s. Builds took a median of 14.4 s (9.9 to 18.2) on the import and 12.8 s (12.3 to 23.2) followed.
+Over 2,254 commits alone and 2,295 followed, p50 was 67.2 and 67.5 ms, p90 86.8 and 86.6 ms, and p99 120 and 114 ms: a rise of -4% (-16 to 4%). The two runs disagree, so the goal is not settled.
