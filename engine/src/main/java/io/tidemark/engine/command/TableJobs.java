@@ -79,7 +79,11 @@ public final class TableJobs {
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         settling.start();
-        term.whenever("Merging the deaths of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
+        term.whenever(
+                "Confirming the deaths of" + table,
+                () -> !term.state().tail().log().runs().isEmpty(),
+                TICK,
+                () -> folding.review(Effort.REQUESTED));
         lifetime.repeat(
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
