@@ -79,11 +79,7 @@ public final class TableJobs {
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         settling.start();
-        term.whenever(
-                "Confirming the deaths of" + table,
-                () -> !term.state().tail().log().runs().isEmpty(),
-                TICK,
-                () -> folding.review(Effort.REQUESTED));
+        term.whenever("Merging the deaths of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
         lifetime.repeat(
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
