@@ -44,6 +44,9 @@ public final class Settling {
     private final Keepers keepers;
     private volatile long lastRoundNanos;
 
+    /** A round is lost with its term, and terms may be short. So the first is small, and each success doubles the next. */
+    private volatile long provenKeys;
+
     public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing) {
         this.term = term;
         this.unreadable = unreadable;
@@ -51,6 +54,7 @@ public final class Settling {
         this.keepers = new Keepers(term);
         this.lastRoundNanos = term.scheduler().nanoTime();
         this.rounds = new Rounds(term, Duration.ZERO);
+        this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 4);
     }
 
     /** How many of the longest rounds the tail holds, by its keys or by its commits. */
@@ -114,8 +118,13 @@ public final class Settling {
 
     /** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
     private long mostKeys() {
+        TableState state = term.state();
         long usual = term.settings().settleKeys();
-        return IndexShare.usable(term.state()) == null ? usual * 3 / 2 : Math.ceilDiv(usual, 8);
+        if (IndexShare.usable(state) != null) {
+            return Math.min(provenKeys, Math.ceilDiv(usual, 8));
+        }
+        long worthTheReading = state.files().stored().rows() / term.settings().settleRowsPerKey();
+        return Math.min(Math.max(provenKeys, worthTheReading), usual * 3 / 2);
     }
 
     /** Keys that are only kept for a file that lags do not count. */
@@ -199,6 +208,7 @@ public final class Settling {
                     plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
             if (deaths != null) {
                 job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
+                provenKeys = Math.max(provenKeys, 2 * plan.keyCount());
             }
             return deaths != null;
         }
