@@ -25,7 +25,6 @@ public record Leadership(
         ReadPins readPins,
         Follower follower,
         AlterationGate alterations) {
-    private static final int ROUNDS_BEHIND = 3;
 
     public static Leadership begin(
             Term term,
@@ -45,7 +44,7 @@ public record Leadership(
         jobs.start();
         term.whenever(
                 "Making room for settling",
-                () -> Settling.roundsIn(term.state().tail(), term.settings()) >= ROUNDS_BEHIND,
+                () -> Settling.isBehind(term.state(), term.settings()),
                 Duration.ofSeconds(1),
                 () -> term.board().noteBehind(term.state().id()));
 

@@ -37,6 +37,8 @@ public final class Settling {
 
     private static final int TASKS_OF_A_HUGE_TABLE = 256;
 
+    private static final int ROUNDS_BEHIND = 3;
+
     private final Term term;
     private final UnreadableFiles unreadable;
     private final Rounds rounds;
@@ -44,7 +46,7 @@ public final class Settling {
     private final Keepers keepers;
     private volatile long lastRoundNanos;
 
-    /** A round is lost with its term, and terms may be short. So the first is small, and each success doubles the next. */
+    /** A round is lost with its term, and terms may be short. So the first unasked one is small, and each success doubles the next. */
     private volatile long provenKeys;
 
     public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing) {
@@ -57,11 +59,15 @@ public final class Settling {
         this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 4);
     }
 
-    /** How many of the longest rounds the tail holds, by its keys or by its commits. */
-    public static double roundsIn(Tail tail, Settings settings) {
-        return Math.max(
-                (double) tail.keyCount() / settings.settleKeys(),
-                (double) tail.commits().size() / LONG_TAIL_COMMITS);
+    /** Whether the tail holds several of the longest rounds, or is half way to turning readers away. */
+    public static boolean isBehind(TableState state, Settings settings) {
+        long round = IndexShare.usable(state) == null ? settings.settleKeys() : longestIndexedRound(settings);
+        return state.tail().keyCount() >= Math.min(ROUNDS_BEHIND * round, settings.tailHeapKeys() / 2)
+                || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
+    }
+
+    private static long longestIndexedRound(Settings settings) {
+        return Math.ceilDiv(settings.settleKeys(), 8);
     }
 
     /** Whether a round reads little beside its own keys. */
@@ -111,20 +117,24 @@ public final class Settling {
     private void keepUp() {
         boolean again;
         do {
-            again = rounds.call(() ->
-                    due() && roundUnlessIndexing() && unsettledKeys(term.state().tail()) > mostKeys());
+            again = rounds.call(() -> due()
+                    && roundUnlessIndexing()
+                    && unsettledKeys(term.state().tail())
+                            > Math.min(
+                                    mostKeys(Effort.BACKGROUND), term.settings().tailHeapKeys() / 2));
         } while (again);
     }
 
     /** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
-    private long mostKeys() {
+    private long mostKeys(Effort effort) {
         TableState state = term.state();
-        long usual = term.settings().settleKeys();
+        Settings settings = term.settings();
+        long sure = effort == Effort.BACKGROUND ? provenKeys : Long.MAX_VALUE;
         if (IndexShare.usable(state) != null) {
-            return Math.min(provenKeys, Math.ceilDiv(usual, 8));
+            return Math.min(sure, longestIndexedRound(settings));
         }
-        long worthTheReading = state.files().stored().rows() / term.settings().settleRowsPerKey();
-        return Math.min(Math.max(provenKeys, worthTheReading), usual * 3 / 2);
+        long worthTheReading = state.files().stored().rows() / settings.settleRowsPerKey();
+        return Math.min(Math.max(sure, worthTheReading), settings.settleKeys() * 3 / 2);
     }
 
     /** Keys that are only kept for a file that lags do not count. */
@@ -203,7 +213,7 @@ public final class Settling {
     /** Returns false if it gave up reading the table's keys, because an index has come that makes this needless. */
     private boolean attempt(Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
-            RoundPlan plan = RoundPlan.of(job.snapshot(), mostKeys(), file -> !unreadable.has(file));
+            RoundPlan plan = RoundPlan.of(job.snapshot(), mostKeys(effort), file -> !unreadable.has(file));
             List<DeathShard> deaths =
                     plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
             if (deaths != null) {
