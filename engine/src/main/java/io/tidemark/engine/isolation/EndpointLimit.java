@@ -6,13 +6,16 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * Keeps as many requests in flight at one endpoint as it answers without a queue. A queue shows in the time that requests
  * take, against the least that those of their kind have taken. There is always room for one, so all work ends.
+ *
+ * <p>A nearby store answers so quickly that a busy worker's own delays hide its queue. So it has a ceiling too.
  */
 final class EndpointLimit {
-    private static final double MOST = 256;
+    private static final int MOST = 256;
     /** Times are logarithms here, so that a distant store's long tail does not pass for a queue. */
     private static final double QUEUED = Math.log(1.25);
 
@@ -27,9 +30,9 @@ final class EndpointLimit {
      * A distant store's time is mostly travel, and a busy worker adds enough of its own to look like a queue. So there is
      * always a place for each this much of the quickest kind's time, beyond what a nearby store may take.
      */
-    private static final double NANOS_FOR_EACH_SURE_PLACE = 2e6;
+    private static final double NANOS_FOR_EACH_SURE_PLACE = 1e6;
 
-    private static final double NANOS_OF_A_NEARBY_STORE = 8e6;
+    private static final double NANOS_OF_A_NEARBY_STORE = 16e6;
     private static final int MOST_SURE_PLACES = 16;
 
     /** Requests that should take about as long as each other. */
@@ -48,15 +51,18 @@ final class EndpointLimit {
     }
 
     private final Scheduler scheduler;
+    private final IntSupplier ceilingIfNearby;
     private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
     private final Map<Kind, Level> levels = new HashMap<>();
     private double limit = 1;
     private double surePlaces = 1;
+    private double quickestEver = Double.MAX_VALUE;
     private double excess;
     private int inFlight;
 
-    EndpointLimit(Scheduler scheduler) {
+    EndpointLimit(Scheduler scheduler, IntSupplier ceilingIfNearby) {
         this.scheduler = scheduler;
+        this.ceilingIfNearby = ceilingIfNearby;
     }
 
     /** The caller must then {@link #leave}. */
@@ -90,10 +96,18 @@ final class EndpointLimit {
         excess += (time - level.least - excess) / RECENT_REQUESTS;
         double quickest =
                 levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
-        surePlaces = Math.clamp(
-                (Math.exp(quickest) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
+        surePlaces = placesForTravel(quickest);
+        quickestEver = Math.min(quickestEver, quickest);
+        // The square lifts the ceiling quickly with the distance, yet has no step for a store to fall on either side
+        // of.
+        double ceiling =
+                Math.min(MOST, Math.max(Math.pow(placesForTravel(quickestEver), 2), ceilingIfNearby.getAsInt()));
         double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
-        limit = Math.clamp(limit + change / limit, surePlaces, MOST);
+        limit = Math.min(ceiling, Math.max(surePlaces, limit + change / limit));
+    }
+
+    private static double placesForTravel(double time) {
+        return Math.clamp((Math.exp(time) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
     }
 
     synchronized int limit() {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -18,23 +19,26 @@ import java.util.stream.Gatherers;
 
 /** Background work's way to the stores. While commits flow, each endpoint that they use too has an {@link EndpointLimit}. */
 public final class LimitedStore extends ForwardingStore {
+    public static final int NO_LIMIT = 0;
+
     private static final int UPLOAD_STEP_BYTES = 1 << 20;
     /** Deleting frees blocks, which holds up a disk's other writes. */
     private static final int DELETES_PER_STEP = 32;
 
     private final Scheduler scheduler;
-    private final BooleanSupplier commitsFlow;
+    private final IntSupplier ceilingIfNearby;
     private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
 
-    public LimitedStore(ObjectStore inner, Scheduler scheduler, BooleanSupplier commitsFlow) {
+    /** @param ceilingIfNearby the most requests in flight at a nearby endpoint, or {@link #NO_LIMIT} to lift every limit */
+    public LimitedStore(ObjectStore inner, Scheduler scheduler, IntSupplier ceilingIfNearby) {
         super(inner);
         this.scheduler = scheduler;
-        this.commitsFlow = commitsFlow;
+        this.ceilingIfNearby = ceilingIfNearby;
     }
 
     /** The least of the limits, or zero while none applies. */
     public int leastLimit() {
-        return commitsFlow.getAsBoolean()
+        return limits()
                 ? endpoints.values().stream()
                         .mapToInt(endpoint -> endpoint.limit.limit())
                         .min()
@@ -44,17 +48,17 @@ public final class LimitedStore extends ForwardingStore {
 
     @Override
     protected ObjectStore holder(String location) {
-        if (!commitsFlow.getAsBoolean()) {
+        if (!limits()) {
             return inner;
         }
         return inner.sharedEndpointOf(location)
-                .<ObjectStore>map(name -> endpoints.computeIfAbsent(name, _ -> new Endpoint(inner, scheduler)))
+                .<ObjectStore>map(name -> endpoints.computeIfAbsent(name, this::endpoint))
                 .orElse(inner);
     }
 
     @Override
     public void delete(List<String> locations) {
-        if (!commitsFlow.getAsBoolean()) {
+        if (!limits()) {
             inner.delete(locations);
             return;
         }
@@ -63,14 +67,24 @@ public final class LimitedStore extends ForwardingStore {
                 .forEach(ObjectStore::delete);
     }
 
+    private boolean limits() {
+        return ceilingIfNearby.getAsInt() != NO_LIMIT;
+    }
+
+    /** A folder has no queue, and a bucket on AWS is no one small machine, however quickly it answers. */
+    private Endpoint endpoint(String name) {
+        IntSupplier ceiling = distance().near() || Locations.isS3Uri(name) ? () -> Integer.MAX_VALUE : ceilingIfNearby;
+        return new Endpoint(inner, scheduler, new EndpointLimit(scheduler, ceiling));
+    }
+
     private static final class Endpoint extends ForwardingStore {
         private final Scheduler scheduler;
         private final EndpointLimit limit;
 
-        Endpoint(ObjectStore inner, Scheduler scheduler) {
+        Endpoint(ObjectStore inner, Scheduler scheduler, EndpointLimit limit) {
             super(inner);
             this.scheduler = scheduler;
-            this.limit = new EndpointLimit(scheduler);
+            this.limit = limit;
         }
 
         @Override

@@ -15,6 +15,7 @@ public final class WritesInFlight {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
     private static final long FLOW_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final double RATE_MEMORY_SECONDS = 10;
     private static final double MOST_SHARE_OF_TIME = 0.5;
 
     private final Scheduler scheduler;
@@ -23,6 +24,7 @@ public final class WritesInFlight {
     private final BusyShare inFlight;
     private long lastCommitNanos;
     private long commitBeforeNanos;
+    private double recentCommits;
 
     public WritesInFlight(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -45,13 +47,17 @@ public final class WritesInFlight {
         synchronized (this) {
             commitBeforeNanos = lastCommitNanos;
             lastCommitNanos = scheduler.nanoTime();
+            double seconds = (lastCommitNanos - commitBeforeNanos) / 1e9;
+            recentCommits = 1 + recentCommits * Math.exp(-seconds / RATE_MEMORY_SECONDS);
         }
         replace(1, false);
     }
 
-    /** A lone commit, such as an import, is no flow. */
-    public synchronized boolean commitsFlow() {
-        return scheduler.nanoTime() - commitBeforeNanos < FLOW_NANOS;
+    /** Rounded up, and zero unless commits flow. A lone commit, such as an import, is no flow. */
+    public synchronized int commitsPerSecond() {
+        return scheduler.nanoTime() - commitBeforeNanos < FLOW_NANOS
+                ? (int) Math.ceil(recentCommits / RATE_MEMORY_SECONDS)
+                : 0;
     }
 
     /** How much longer to stand still, unless the writes end sooner. Zero too if they leave no gaps worth waiting for. */

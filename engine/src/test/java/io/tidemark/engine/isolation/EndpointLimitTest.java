@@ -11,7 +11,8 @@ class EndpointLimitTest {
     private static final EndpointLimit.Kind SMALL = EndpointLimit.Kind.of(false, 4096);
     private static final EndpointLimit.Kind LARGE = EndpointLimit.Kind.of(false, 8 << 20);
 
-    private final EndpointLimit limit = new EndpointLimit(new SteppingClock());
+    private int ceilingIfNearby = Integer.MAX_VALUE;
+    private final EndpointLimit limit = new EndpointLimit(new SteppingClock(), () -> ceilingIfNearby);
     private final Random random = new Random(1);
 
     @Test
@@ -23,6 +24,7 @@ class EndpointLimitTest {
 
     @Test
     void aDistantStoreWithALongTailAndNoQueueGetsSeveral() {
+        ceilingIfNearby = 1;
         answer(20_000, _ -> 30, 0.69);
 
         assertThat(limit.limit()).isGreaterThan(12);
@@ -30,6 +32,7 @@ class EndpointLimitTest {
 
     @Test
     void aDistantStoreKeepsSomePlacesWhenItSeemsToQueue() {
+        ceilingIfNearby = 1;
         answer(500, _ -> 30, 0.69);
         answer(300, _ -> 90, 0.69);
 
@@ -44,6 +47,18 @@ class EndpointLimitTest {
 
         answer(5_000, _ -> 40, 0.2);
         assertThat(limit.limit()).isGreaterThan(10);
+    }
+
+    @Test
+    void aNearbyStoreStaysUnderItsCeilingWhenABusyWorkerMakesItSeemDistant() {
+        ceilingIfNearby = 1;
+        answer(500, _ -> 5, 0.2);
+        answer(5_000, _ -> 30, 0.2);
+        assertThat(limit.limit()).isOne();
+
+        ceilingIfNearby = 7;
+        answer(500, _ -> 30, 0.2);
+        assertThat(limit.limit()).isEqualTo(7);
     }
 
     @Test

@@ -40,7 +40,7 @@ class LimitedStoreTest {
         }
     };
     private volatile boolean commitsFlow = true;
-    private final ObjectStore store = new LimitedStore(inner, scheduler, () -> commitsFlow);
+    private final ObjectStore store = new LimitedStore(inner, scheduler, () -> commitsFlow ? 1 : LimitedStore.NO_LIMIT);
 
     @AfterEach
     void stop() {

@@ -89,7 +89,7 @@ class StandstillTest {
     @Test
     void storeRequestsAndTheItemsOfAMapGiveWay() {
         standstill.set("a", Duration.ofMillis(100));
-        new LimitedStore(new MemoryStore(), standstill, () -> true).stat("x");
+        new LimitedStore(new MemoryStore(), standstill, () -> 7).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 
         standstill.set("a", Duration.ofMillis(100));

@@ -98,7 +98,7 @@ public final class TaskBoard {
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), false, false, 0);
+                return new Message.Assignments(List.of(), 0, false, 0);
             }
             seat.sequence = poll.sequence();
             shares.slots += poll.slots() - seat.slots;
@@ -128,7 +128,7 @@ public final class TaskBoard {
                         .map(lease -> new Message.Assignment(
                                 lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
                         .toList(),
-                writes.commitsFlow(),
+                writes.commitsPerSecond(),
                 behind,
                 standstillNanos);
     }

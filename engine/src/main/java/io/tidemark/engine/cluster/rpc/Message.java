@@ -58,10 +58,11 @@ public sealed interface Message {
     record Report(String worker, long task, Result result) implements Message {}
 
     /**
+     * @param commitsPerSecond the ingest that requests should leave room for, or zero if they need no limit
      * @param upkeepIsBehind its requests are then not limited, as no limit may let a tail grow for good
-     * @param standstillNanos how long all tasks should wait for writes in flight, unless a later reply says otherwise
+     * @param standstillNanos how long to wait for writes in flight, unless a later reply says otherwise
      */
-    record Assignments(List<Assignment> tasks, boolean limitRequests, boolean upkeepIsBehind, long standstillNanos) {}
+    record Assignments(List<Assignment> tasks, int commitsPerSecond, boolean upkeepIsBehind, long standstillNanos) {}
 
     record Assignment(long id, Lane lane, byte[] task) {}
 

@@ -9,29 +9,37 @@ import io.tidemark.engine.isolation.LimitedStore;
 import io.tidemark.engine.isolation.Standstill;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
 final class Lanes {
     private static final long FLOW_MEMORY_NANOS =
             TaskBoard.POLL_WAIT.multipliedBy(3).dividedBy(2).toNanos();
 
+    /** A store has room in proportion to the ingest that it was sized for, and upkeep needs it in that proportion. */
+    private static final int COMMITS_PER_SECOND_FOR_EACH_REQUEST = 10;
+
+    private record Flow(int commitsPerSecond, long untilNanos) {}
+
     private final Standstill standstill;
+    private final Standstill ofRequests;
     private final NodeContext quick;
     private final NodeContext read;
     private final NodeContext upkeep;
     private final NodeContext build;
-    private volatile long commitsFlowUntilNanos;
+    private final Map<String, Flow> flows = new ConcurrentHashMap<>();
     private volatile long behindUntilNanos;
 
     Lanes(NodeContext node, Scheduler forTasks) {
         standstill = new Standstill(forTasks);
-        commitsFlowUntilNanos = standstill.nanoTime();
-        behindUntilNanos = commitsFlowUntilNanos;
+        ofRequests = new Standstill(forTasks);
+        behindUntilNanos = standstill.nanoTime();
         // Each lane has limits of its own, so it never waits behind another's requests.
-        quick = node.with(standstill, new LimitedStore(node.store(), standstill, this::limitsUpkeep));
-        read = node.with(standstill, new LimitedStore(node.store(), standstill, this::commitsFlow));
-        LimitedStore ofSlots = new LimitedStore(node.store(), standstill, this::commitsFlow);
-        upkeep = node.with(standstill, new LimitedStore(node.store(), standstill, this::limitsUpkeep));
+        quick = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
+        read = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfReads));
+        LimitedStore ofSlots = new LimitedStore(node.store(), ofRequests, this::ceiling);
+        upkeep = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
         build = node.with(standstill, ofSlots);
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
@@ -40,10 +48,15 @@ final class Lanes {
         return standstill;
     }
 
-    void heed(String server, Message.Assignments reply) {
-        standstill.set(server, Duration.ofNanos(reply.standstillNanos()));
-        if (reply.limitRequests()) {
-            commitsFlowUntilNanos = standstill.nanoTime() + FLOW_MEMORY_NANOS;
+    /** From another machine, only the requests to the stores that commits use can slow a write. */
+    void heed(String server, boolean besideServer, Message.Assignments reply) {
+        Duration stop = Duration.ofNanos(reply.standstillNanos());
+        ofRequests.set(server, stop);
+        if (besideServer) {
+            standstill.set(server, stop);
+        }
+        if (reply.commitsPerSecond() > 0) {
+            flows.put(server, new Flow(reply.commitsPerSecond(), standstill.nanoTime() + FLOW_MEMORY_NANOS));
         }
         if (reply.upkeepIsBehind()) {
             behindUntilNanos = standstill.nanoTime() + FLOW_MEMORY_NANOS;
@@ -59,11 +72,22 @@ final class Lanes {
         };
     }
 
-    private boolean limitsUpkeep() {
-        return commitsFlow() && behindUntilNanos - standstill.nanoTime() <= 0;
+    private int ceilingOfUpkeep() {
+        return behindUntilNanos - standstill.nanoTime() > 0 ? LimitedStore.NO_LIMIT : ceiling();
     }
 
-    private boolean commitsFlow() {
-        return commitsFlowUntilNanos - standstill.nanoTime() > 0;
+    /** A caller waits for these, so only a queue at the store holds them back. */
+    private int ceilingOfReads() {
+        return ceiling() == LimitedStore.NO_LIMIT ? LimitedStore.NO_LIMIT : Integer.MAX_VALUE;
+    }
+
+    private int ceiling() {
+        long now = standstill.nanoTime();
+        flows.values().removeIf(flow -> flow.untilNanos() - now <= 0);
+        int commitsPerSecond =
+                flows.values().stream().mapToInt(Flow::commitsPerSecond).sum();
+        return commitsPerSecond == 0
+                ? LimitedStore.NO_LIMIT
+                : Math.ceilDiv(commitsPerSecond, COMMITS_PER_SECOND_FOR_EACH_REQUEST);
     }
 }

@@ -14,6 +14,7 @@ import io.tidemark.timeline.log.Smile;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,7 @@ final class ServerLink {
     private final Set<Long> unreported = ConcurrentHashMap.newKeySet();
     private final Lanes lanes;
     private final @Nullable String urlForPeers;
+    private final boolean besideServer;
     private long sequence;
     private volatile boolean listed = true;
 
@@ -59,10 +61,15 @@ final class ServerLink {
         // To the workers of a server on another machine, a loopback address would mean some other process.
         String own = node.pieces().url();
         this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
+        this.besideServer = onLoopback(url) || (own != null && Objects.equals(hostOf(own), hostOf(url)));
     }
 
     private static boolean onLoopback(String url) {
-        return Loopback.isHost(URI.create(url).getHost());
+        return Loopback.isHost(hostOf(url));
+    }
+
+    private static String hostOf(String url) {
+        return URI.create(url).getHost();
     }
 
     ServerLink start() {
@@ -82,7 +89,7 @@ final class ServerLink {
                 worker, sequence++, Math.clamp(slots - othersBusy, 1, slots), new TreeSet<>(unreported), urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
-            lanes.heed(url, reply);
+            lanes.heed(url, besideServer, reply);
             for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());
                 lanes.scheduler().start(() -> runAndReport(assignment));

@@ -108,7 +108,7 @@ class TaskBoardTest {
     void workersLearnWhetherCommitsFlowAndWhetherATableIsBehind() {
         Supplier<Message.Assignments> reply =
                 () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null));
-        Supplier<Boolean> flow = () -> reply.get().limitRequests();
+        Supplier<Boolean> flow = () -> reply.get().commitsPerSecond() > 0;
         writes.commitEnds();
         assertThat(flow.get()).isFalse();
         writes.commitEnds();
@@ -122,7 +122,19 @@ class TaskBoardTest {
         writes.commitEnds();
         assertThat(reply.get())
                 .matches(Message.Assignments::upkeepIsBehind)
-                .matches(Message.Assignments::limitRequests);
+                .matches(news -> news.commitsPerSecond() > 0);
+    }
+
+    @Test
+    void workersHearTheRateOfCommits() {
+        for (int commit = 0; commit < 4000; commit++) {
+            pass(Duration.ofMillis(15));
+            writes.commitEnds();
+        }
+
+        assertThat(board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
+                        .commitsPerSecond())
+                .isEqualTo(67);
     }
 
     @Test

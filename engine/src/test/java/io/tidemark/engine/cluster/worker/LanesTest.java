@@ -1,0 +1,74 @@
+package io.tidemark.engine.cluster.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LanesTest {
+    private static final Message.Assignments STOP =
+            new Message.Assignments(List.of(), 7, false, Duration.ofMinutes(5).toNanos());
+    private static final Message.Assignments GO = new Message.Assignments(List.of(), 7, false, 0);
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
+        @Override
+        public Optional<String> sharedEndpointOf(String location) {
+            return Optional.of(location).filter("upload"::equals);
+        }
+    };
+    private final Lanes lanes = new Lanes(
+            new NodeContext(
+                    scheduler,
+                    stores,
+                    new ReadCache(scheduler, 1 << 20),
+                    (_, _, _) -> new byte[0],
+                    new SimpleMeterRegistry(),
+                    Settings.DEFAULT),
+            scheduler);
+    private final NodeContext build = lanes.contextOf(Lane.BUILD);
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void aWriteOnAnotherMachineHoldsOnlyTheRequestsToItsStores() {
+        lanes.heed("server", false, STOP);
+
+        CompletableFuture<?> request = scheduler.fork(() -> build.store().stat("upload"));
+        build.scheduler().giveWay();
+        assertThat(build.store().stat("data")).isEmpty();
+        assertWaitsUntilLifted(request, false);
+    }
+
+    @Test
+    void aWriteOnThisMachineHoldsTheTasksToo() {
+        lanes.heed("server", true, STOP);
+
+        assertWaitsUntilLifted(scheduler.start(build.scheduler()::giveWay), true);
+    }
+
+    private void assertWaitsUntilLifted(CompletableFuture<?> held, boolean besideServer) {
+        assertThat(scheduler.awaitDone(held, Duration.ofMillis(100))).isFalse();
+        lanes.heed("server", besideServer, GO);
+        held.join();
+    }
+}
