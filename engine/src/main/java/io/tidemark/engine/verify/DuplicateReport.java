@@ -55,7 +55,8 @@ public final class DuplicateReport {
     public void attempt() {
         TableState state = term.state();
         List<DataFile> files = searched(state);
-        try (var _ = term.scheduler().bound(term.lifetime()::alive)) {
+        // The count of a dropped index would hold up its cleanup.
+        try (var _ = term.scheduler().bound(() -> term.lifetime().alive() && due())) {
             if (!countable(state, files)) {
                 return;
             }

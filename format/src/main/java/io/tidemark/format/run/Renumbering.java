@@ -66,7 +66,7 @@ public record Renumbering(long base, long[] starts, long[] droppedBefore) {
     }
 
     private int stretchOf(long ordinal) {
-        return Search.lastAtMost(starts, droppedBefore.length, ordinal);
+        return Search.lastAtMost(starts, 0, droppedBefore.length, ordinal);
     }
 
     private static boolean kept(int stretch) {

@@ -229,7 +229,7 @@ public final class RunReader {
         private final Wanted wanted;
         private final Visitor visitor;
         private final Block block;
-        private long @Nullable [] fileStarts;
+        private @Nullable FileStarts fileStarts;
         private int blocks;
 
         Walk(Layout layout, Run run, List<Span> spans, Wanted wanted, Visitor visitor) {
@@ -260,10 +260,9 @@ public final class RunReader {
             if (!Arrays.equals(floor.key(), ceiling.key())) {
                 return true;
             }
-            long[] starts = fileStarts();
-            int files = starts.length - 1;
-            for (int file = Search.lastAtMost(starts, files, floor.ordinal());
-                    file < files && starts[file] <= ceiling.ordinal();
+            FileStarts starts = fileStarts();
+            for (int file = starts.fileOf(Math.max(0, Math.min(floor.ordinal(), starts.rows())));
+                    file < starts.files() && starts.start(file) <= ceiling.ordinal();
                     file++) {
                 if (run.fileIds()[file] != Run.DROPPED && wanted.test(floor.key(), run.fileIds()[file])) {
                     return true;
@@ -296,19 +295,19 @@ public final class RunReader {
         private void report(Span span, ShardReader shard) {
             int end = span.to() == null ? block.size : block.rank(span.to());
             for (int entry = block.rank(span.from()); entry < end; entry++) {
-                long[] starts = fileStarts();
+                FileStarts starts = fileStarts();
                 long ordinal = block.ordinals[entry];
-                if (ordinal < 0 || ordinal >= starts[starts.length - 1]) {
+                if (ordinal < 0 || ordinal >= starts.rows()) {
                     throw shard.noSuchRow(ordinal);
                 }
-                int file = Search.lastAtMost(starts, starts.length - 1, ordinal);
+                int file = starts.fileOf(ordinal);
                 if (run.fileIds()[file] != Run.DROPPED) {
-                    visitor.visit(block, entry, run.fileIds()[file], (int) (ordinal - starts[file]));
+                    visitor.visit(block, entry, run.fileIds()[file], (int) (ordinal - starts.start(file)));
                 }
             }
         }
 
-        private long[] fileStarts() {
+        private FileStarts fileStarts() {
             if (fileStarts == null) {
                 int files = run.fileRows().length;
                 fileStarts = files < CACHE_STARTS_FROM_FILES
@@ -316,17 +315,13 @@ public final class RunReader {
                         : cache.get(
                                 new FileStartsKey(run.shards().get(0).address(), files),
                                 this::sumRows,
-                                starts -> (long) Long.BYTES * starts.length);
+                                FileStarts::memoryBytes);
             }
             return fileStarts;
         }
 
-        private long[] sumRows() {
-            long[] starts = new long[run.fileRows().length + 1];
-            for (int file = 0; file < run.fileRows().length; file++) {
-                starts[file + 1] = starts[file] + run.fileRows()[file];
-            }
-            return starts;
+        private FileStarts sumRows() {
+            return new FileStarts(run.fileRows());
         }
     }
 }

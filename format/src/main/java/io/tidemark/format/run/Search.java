@@ -32,10 +32,10 @@ public final class Search {
         return first(low, Math.min(to, low + STRIDE), test);
     }
 
-    /** The last of the first {@code count} ascending values that is at most {@code value}; the first one must be. */
-    static int lastAtMost(long[] values, int count, long value) {
-        int low = 0;
-        for (int left = count; left > 1; left -= left / 2) {
+    /** The last of some ascending values that is at most {@code value}; the first one must be. */
+    static int lastAtMost(long[] values, int from, int to, long value) {
+        int low = from;
+        for (int left = to - from; left > 1; left -= left / 2) {
             low += (left / 2) & ~(int) ((value - values[low + left / 2]) >> 63);
         }
         return low;
