@@ -49,6 +49,9 @@ class Api:
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]
+        if kind == "plan":
+            # Other clients get 500 from a server that is merely unavailable, and that would hide a bug.
+            headers["X-Client-Version"] = "Apache Iceberg 1.11.0"
         body = None
         if kind == "upload":
             path += "?kind=" + request["kind"]
