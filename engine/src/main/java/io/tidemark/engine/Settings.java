@@ -66,7 +66,7 @@ public record Settings(
             Runtime.getRuntime().maxMemory() / 4 / TAIL_BYTES_PER_KEY,
             1 << 19,
             512 << 20,
-            4096,
+            1024,
             256,
             64,
             8,

@@ -38,6 +38,11 @@ public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) i
     }
 
     @Override
+    public boolean foreground() {
+        return true;
+    }
+
+    @Override
     public Class<Bounds> resultType() {
         return Bounds.class;
     }

@@ -54,4 +54,9 @@ public interface Task<R> {
     R run(NodeContext node);
 
     Class<R> resultType();
+
+    /** Part of a user's read, which a server would otherwise do itself. So it is not held back as background work is. */
+    default boolean foreground() {
+        return false;
+    }
 }

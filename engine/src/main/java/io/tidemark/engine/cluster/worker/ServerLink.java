@@ -112,7 +112,8 @@ final class ServerLink {
     /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
     private Object run(Message.Assignment assignment) {
         try {
-            return decode(assignment).run(lanes.contextOf(assignment.lane()));
+            Task<?> task = decode(assignment);
+            return task.run(task.foreground() ? node : lanes.contextOf(assignment.lane()));
         } catch (DeniedException e) {
             throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
         }
