@@ -79,5 +79,5 @@ maven() {
 
 # Whether the build in $target is newer than every source.
 is_built() {
-  [[ -e $target/built && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -newer "$target/built" -print -quit) ]]
+  [[ -e ${target:?}/built && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -newer "$target/built" -print -quit) ]]
 }

@@ -16,7 +16,9 @@ def slowed(target_port: int, factor: float) -> Iterator[int]:
         with contextlib.closing(to_caller), contextlib.suppress(OSError):
             from_store, to_store = await asyncio.open_connection("127.0.0.1", target_port)
             exchange = _Exchange(factor)
-            await asyncio.gather(exchange.relay(from_caller, to_store, False), exchange.relay(from_store, to_caller, True))
+            await asyncio.gather(
+                exchange.relay(from_caller, to_store, False), exchange.relay(from_store, to_caller, True)
+            )
 
     server = loop.run_until_complete(asyncio.start_server(connect, "127.0.0.1", 0, backlog=1024))
     threading.Thread(target=loop.run_forever, daemon=True).start()

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from ..load.tables import ALL_COLUMNS
-from ..record import NO_REPLY, Call
+from ..record import NO_REPLY, Call, Row
 from .verdict import Promise, Verdict
 
 _POSSIBLE = {
@@ -39,11 +39,14 @@ def _judge_answer(read: Call, changes: list[Call], verdict: Verdict) -> None:
     snapshot = read.reply.get("snapshot_id")
     allowed = {change.reply["snapshot_id"] for change in _may_read(read, changes)}
     verdict.require(Promise.FRESH, snapshot in allowed, read, "read snapshot", snapshot, "and not one of", allowed)
-    rows = next((change.request["rows"] for change in changes if change.reply["snapshot_id"] == snapshot), [])
+    rows: list[Row] = next(
+        (change.request["rows"] for change in changes if change.reply["snapshot_id"] == snapshot), []
+    )
     if read.kind == "lookup":
         column = ALL_COLUMNS.index(read.note["column"])
         rows = [row for row in rows if row[column] in read.request["in"]]
-    expected, found = Counter(rows), Counter(read.reply["rows"])
+    expected = Counter(rows)
+    found: Counter[Row] = Counter(read.reply["rows"])
     promise = Promise.EXACT if read.kind == "lookup" else Promise.DURABLE
     verdict.require(promise, expected == found, read, "lacks", expected - found, "and has", found - expected)
 

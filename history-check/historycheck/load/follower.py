@@ -112,7 +112,8 @@ class Follower:
             column, layout = client.random.choice([("id", "hash"), ("postcode", "sorted")])
             note = {"index": f"{column}{next(self._session.builds)}"}
             # With every column included, the index alone answers each lookup.
-            manner = client.random.choice([{"layout": layout}, {"include": list(SOURCE_COLUMNS)}])
+            manners: list[Json] = [{"layout": layout}, {"include": list(SOURCE_COLUMNS)}]
+            manner = client.random.choice(manners)
             client.insist("create_index", {"name": note["index"], "columns": [column], **manner}, note)
             while client.insist("status", {"wait_ms": 1000}, note).reply.get("state") == "building":
                 pass
