@@ -31,7 +31,17 @@ on workers too would need the tail settled before every large lookup. Having eac
 encoding, at the price of a file for each task. Neither was built. The server still spends about 0.6 s of the 9 CPU seconds that 3,000 whole rows take.
 
 The first run took 39 s for every plan. I guessed at starved workers, and raising their priority changed nothing. A thread dump showed
-the quick lane's old limit of 100 requests a second, which [isolation](isolation.md) has since replaced.
+the quick lane's old limit of 100 requests a second, which [isolation](isolation.md) has since replaced. I took the matter for closed, having measured at one commit a second.
+At seven, the new limits of background work were as bad. So these reads now have none, as on a server. Lookups of 10,000 rows, two a second,
+on 40 million rows with two servers of four cores (`bench lookup --windows postcodes`), one run each on a busy machine:
+
+| Rows are fetched by | p50 | p99 | The servers' CPU for each |
+| --- | --- | --- | --- |
+| The servers | 2.3 s | 58 s | 3.2 s |
+| Workers, as background work (seven lookups of the warm-up) | 45 s | 49 s | |
+| Workers, with no limits | 0.40 s | 0.77 s | 0.4 s |
+
+What that does to the latency of commits was not measured.
 
 One row of a Spark file costs about 3 ms, mostly for a page of ids (800 KB) and the postcode's dictionary (1 MB). `GROUP BY status` needs neither. An equality
 gives the postcode itself, and settling first spares the key. Its plan reads 25 MB where the whole rows take 1,380 MB. The two were not measured apart.
@@ -40,7 +50,7 @@ gives the postcode itself, and settling first spares the key. Its plan reads 25 
 
 I first set one match in 4,096 rows, from 3 ms for a fetch against an assumed 0.4 µs for a scanned row. Both were wrong in the same direction. Iceberg decodes each
 file's dictionary into a tree before it reads a row, so a scan for a postcode costs about 1 µs a row. And matches denser than one in 20,000 share their pages.
-A week of a common postcode, with one match in 2,100, stayed at 12 s. So the rule is now one in 1,024. The point at which the two are level was not measured.
+A week of a common postcode, with one match in 2,100, stayed at whole files, and was no faster than the plain table. With the rule now at one in 1,024 it is over seven times as fast. The point at which the two are level was not measured.
 
 ## Statistics
 
@@ -53,10 +63,16 @@ A week of a common postcode, with one match in 2,100, stayed at 12 s. So the rul
 Bounds and copies are users' values that no record names. Each name says what it came from: an instant, or a range of ids and how many files were
 in it. Files only ever leave a closed range, so cleanup judges both from any state. A writer looks at a fresh state after its put, since a purge may have passed meanwhile.
 
+## Trust in the figures
+
+No quiet machine was free. The load average was between 15 and 70, so CPU seconds and bytes say more than times. The Spark lines for postcodes
+were taken while workers' reads still had limits, all but the week's. In that run PyIceberg's whole rows gained only 3 and 4 times.
+The plain table is not compacted, and its ingested files have no statistics, which adds up to 3% to its rows.
+
 ## What is left
 
 Spark evaluates a range of days itself on our own tables, which have no partitions, and so reads the time column. On a plain table that is
-partitioned by day it does not. That is most of why [short scans are slower](../docs/performance/iceberg.md), and statistics cannot help it. Such a plan also waits
+partitioned by day it does not. I take that for most of why [short scans are slower](../docs/performance/iceberg.md), and statistics cannot help it. Such a plan also waits
 about 0.1 s for settling. Whole rows from large pages cost the workers 16% of the bytes that Spark would read, unless the index covers them.
 
 The simulation has no Iceberg client. It checks the engine's part of a plan against the model, and finds its four mutations within eight seeds.

@@ -45,11 +45,6 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
     }
 
     @Override
-    public boolean foreground() {
-        return true;
-    }
-
-    @Override
     public Class<Fetched> resultType() {
         return Fetched.class;
     }

@@ -38,11 +38,6 @@ public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) i
     }
 
     @Override
-    public boolean foreground() {
-        return true;
-    }
-
-    @Override
     public Class<Bounds> resultType() {
         return Bounds.class;
     }

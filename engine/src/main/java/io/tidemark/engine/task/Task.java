@@ -54,9 +54,4 @@ public interface Task<R> {
     R run(NodeContext node);
 
     Class<R> resultType();
-
-    /** Part of a user's read, which a server would otherwise do itself. So it is not held back as background work is. */
-    default boolean foreground() {
-        return false;
-    }
 }

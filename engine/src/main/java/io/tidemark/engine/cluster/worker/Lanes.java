@@ -37,7 +37,8 @@ final class Lanes {
         behindUntilNanos = standstill.nanoTime();
         // Each lane has limits of its own, so it never waits behind another's requests.
         quick = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
-        read = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfReads));
+        // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
+        read = node;
         LimitedStore ofSlots = new LimitedStore(node.store(), ofRequests, this::ceiling);
         upkeep = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
         build = node.with(standstill, ofSlots);
@@ -74,11 +75,6 @@ final class Lanes {
 
     private int ceilingOfUpkeep() {
         return behindUntilNanos - standstill.nanoTime() > 0 ? LimitedStore.NO_LIMIT : ceiling();
-    }
-
-    /** A caller waits for these, so only a queue at the store holds them back. */
-    private int ceilingOfReads() {
-        return ceiling() == LimitedStore.NO_LIMIT ? LimitedStore.NO_LIMIT : Integer.MAX_VALUE;
     }
 
     private int ceiling() {

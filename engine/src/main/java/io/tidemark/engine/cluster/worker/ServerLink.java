@@ -112,8 +112,7 @@ final class ServerLink {
     /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
     private Object run(Message.Assignment assignment) {
         try {
-            Task<?> task = decode(assignment);
-            return task.run(task.foreground() ? node : lanes.contextOf(assignment.lane()));
+            return decode(assignment).run(lanes.contextOf(assignment.lane()));
         } catch (DeniedException e) {
             throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
         }
