@@ -1,5 +1,7 @@
 # Settling: read every key, or ask the index
 
+This is the design of 0.1.0. [Settling by key](settling-by-key.md) replaced it.
+
 A round of settling finds the rows that a few million new keys supersede. Reading every file's key column always works, and
 costs the same for one new key as for twenty million: 21 bytes a row, so 630 GB a round on 30 billion rows.
 
