@@ -113,8 +113,10 @@ public final class TableJobs {
 
     /** Runs a step while these files' vectors have all their deaths, and the tail keeps every later commit. */
     void whileFolded(List<Long> fileIds, Runnable step) {
-        unreadable.forget();
-        settling.catchUp(term.state().instant());
+        if (!fileIds.isEmpty()) {
+            unreadable.forget();
+            settling.catchUp(term.state().instant());
+        }
         try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, Duration.ZERO)) {
             folding.foldNow(fileIds);
             holding.check();

@@ -69,10 +69,11 @@ public record FileRepair(Term term) {
                                 || (digestAll && Digests.lacksDigest(file)))
                 .toList();
         List<Examiner.Finding> left = new Examiner(term).accept(doubtful, List.of(), trusted, Effort.REQUESTED);
-        List<Long> unproven = left.stream()
-                .filter(FileRepair::unproven)
-                .map(finding -> finding.file().id())
-                .toList();
+        // Settling would turn the tail's keys into deaths by position, so files that can do without it go first.
+        if (!stillUnproven(left).isEmpty()) {
+            whileSettled.accept(List.of(), () -> indexAfresh(left));
+        }
+        List<Long> unproven = stillUnproven(left);
         if (!unproven.isEmpty()) {
             whileSettled.accept(unproven, () -> indexAfresh(left));
         }
@@ -80,6 +81,14 @@ public record FileRepair(Term term) {
         report(left.stream()
                 .filter(finding -> after.retains(finding.file().id()))
                 .toList());
+    }
+
+    private List<Long> stillUnproven(List<Examiner.Finding> left) {
+        return left.stream()
+                .filter(FileRepair::unproven)
+                .map(finding -> finding.file().id())
+                .filter(term.confirmedState()::retains)
+                .toList();
     }
 
     private void indexAfresh(List<Examiner.Finding> left) {
