@@ -8,7 +8,7 @@ The import took 150 s on the servers and both builds 312 s. The goal was 200 s f
 Blocks already packed numbers of up to 48 bits, so only directories needed a new version, and only where a cut's ordinal is over 31 bits. A writer's shard and a small table's keep their bytes.
 Sizes did not change (195 and 79 GB): a hash entry gives four more bits to its ordinal and saves four in its gap.
 
-I missed one cost. Finding an entry's file was a binary search, now over 229,000 files and not 15,000. It showed only on the cluster, where it was on top of nine of the eleven stacks of
+I missed one cost. Finding an entry's file was a binary search, now over 229,000 files and not 15,000. It showed only on the cluster, where it was on top of seven of the ten stacks of
 workers that were scanning the index. `FileStarts` now looks the neighbourhood up in a table. I did not time that by itself.
 
 ## The shuffle
@@ -34,7 +34,7 @@ are pieces times ranges, and memory bounds both. All figures in this table are a
 Many inputs cost CPU. Merging 33 million entries on one core of a busy machine took 37 ns each from 100 hash pieces and 63 from 2,700, and 13 and 35 for sorted ones. Windows from a quarter to four times the size made no
 difference that I could tell from noise. That is about 7 s of the build.
 
-The changes were not timed one at a time at full size: a run takes about 90 core-hours.
+The changes were not timed one at a time at full size: each minute of that cluster costs 6.5 core-hours.
 
 ## The import
 
@@ -57,7 +57,7 @@ sequencer's thread 2 to 3 s for 229,000 files. A first import has no commits beh
 | **The stores** | | | **152** |
 | **The workers' cores** | 200 | 34,100 core-seconds: 20,100 ours, 4,300 taken by the host, and the rest mostly the tunnels' | **171** |
 
-MinIO reads about 1 MB of its disk for a read of 32 KB, which is why a footer costs as much as half a column. The workers' line is the CPU that the run used, so it bounds the scheduling of this code, not better code.
+MinIO reads about 1 MB of its disk for a read of 32 KB, which is why a footer costs a quarter as much as a column. The workers' line is the CPU that the run used, so it bounds the scheduling of this code, not better code.
 
 | Phase | Seconds | Workers busy | Stores busy: median, busiest | Limit |
 | --- | --- | --- | --- | --- |
