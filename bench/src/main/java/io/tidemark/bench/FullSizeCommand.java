@@ -33,6 +33,9 @@ final class FullSizeCommand extends ScenarioCommand {
     @Option(names = "--checks", description = "Key lookups after each build. Default: ${DEFAULT-VALUE}.")
     int checks = 20;
 
+@Option(names = "--unverified", description = "Do not verify the indexes after the builds.")
+boolean unverified;
+
     @Option(
             names = "--upkeep-workers",
             description = "Wait until all but this many workers are stopped before upkeep is measured.")
@@ -47,8 +50,7 @@ final class FullSizeCommand extends ScenarioCommand {
                 Duration.ofSeconds(untimedSeconds),
                 Duration.ofSeconds(idleSeconds),
                 builds,
-                checks,
-                upkeepWorkers,
+                checks, !unverified, upkeepWorkers,
                 upkeep.scenario(),
                 figures -> command.commandLine().getOut().println(JsonLine.of(figures)))::run;
     }
