@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/scale.md. It needs 8 cores and 32 GB, and crowd 32 cores.
+# Runs one experiment of journal/runs/scale-0.1.md. It needs 8 cores and 32 GB, and crowd 32 cores.
 # Usage: scale.sh metadata|burst|long-build|rolling|crowd [more flags of the benchmark]
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark

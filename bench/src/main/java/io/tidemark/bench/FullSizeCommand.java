@@ -33,8 +33,8 @@ final class FullSizeCommand extends ScenarioCommand {
     @Option(names = "--checks", description = "Key lookups after each build. Default: ${DEFAULT-VALUE}.")
     int checks = 20;
 
-@Option(names = "--unverified", description = "Do not verify the indexes after the builds.")
-boolean unverified;
+    @Option(names = "--unverified", description = "Do not verify the indexes after the builds.")
+    boolean unverified;
 
     @Option(
             names = "--upkeep-workers",
@@ -50,7 +50,9 @@ boolean unverified;
                 Duration.ofSeconds(untimedSeconds),
                 Duration.ofSeconds(idleSeconds),
                 builds,
-                checks, !unverified, upkeepWorkers,
+                checks,
+                !unverified,
+                upkeepWorkers,
                 upkeep.scenario(),
                 figures -> command.commandLine().getOut().println(JsonLine.of(figures)))::run;
     }

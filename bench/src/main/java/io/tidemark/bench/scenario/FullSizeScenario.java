@@ -21,7 +21,8 @@ public record FullSizeScenario(
         Duration warmUp,
         Duration idle,
         int builds,
-        int checks, boolean verify,
+        int checks,
+        boolean verify,
         int upkeepWorkers,
         UpkeepScenario upkeep,
         Consumer<Object> stages) {
@@ -43,7 +44,8 @@ public record FullSizeScenario(
             trial.dropAndClean(built.isEmpty() ? List.of() : BOTH);
             built.add(build(trial));
         }
-        List<Verified> verified = verify ? trial.rig().scheduler().map(BOTH, BOTH.size(), kind -> verify(trial, kind)) : List.of();
+        List<Verified> verified =
+                verify ? trial.rig().scheduler().map(BOTH, BOTH.size(), kind -> verify(trial, kind)) : List.of();
         trial.rig().console().say("Waiting until at most %d workers answer", upkeepWorkers);
         while (trial.rig().answeringWorkers() > upkeepWorkers) {
             trial.idle(LOOK_AT_WORKERS);
