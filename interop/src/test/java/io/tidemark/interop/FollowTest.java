@@ -476,8 +476,14 @@ class FollowTest {
         source.newDelete().deleteFile(south).commit();
         upsert(north, 2);
         expireHistory();
+        long oldestKept = current();
+        upsert(north, 3);
+        long next = current();
+        upsert(north, 4);
         catalog.setAwayForFollowers(false);
         check();
+        checkAt(oldestKept);
+        checkAt(next);
         assertThat(cluster.client.table(name).info().follows().problem()).isNull();
     }
 

@@ -30,4 +30,15 @@ final class Lineage {
         }
         return List.of();
     }
+
+    /** The earliest ancestor of the current snapshot that the source still has. */
+    static SourceSnapshot oldest(SourceHead head) {
+        SourceSnapshot oldest = head.current();
+        for (Optional<SourceSnapshot> next = Optional.of(oldest);
+                next.isPresent();
+                next = head.find(oldest.parentId())) {
+            oldest = next.get();
+        }
+        return oldest;
+    }
 }

@@ -63,10 +63,14 @@ final class Mirror {
         for (SourceSnapshot position = position();
                 position == null || position.id() != head.current().id();
                 position = position()) {
-            List<SourceSnapshot> pending = position == null ? List.of() : Lineage.since(position, head);
-            if (position == null || pending.isEmpty()) {
+            if (position == null) {
                 reconcile(head, head.current());
                 return;
+            }
+            List<SourceSnapshot> pending = Lineage.since(position, head);
+            if (pending.isEmpty()) {
+                resumeAt(head, Lineage.oldest(head));
+                continue;
             }
             List<SourceSnapshot> steps = pending.subList(0, Math.min(mostSteps, pending.size()));
             try {
@@ -82,13 +86,25 @@ final class Mirror {
                 }
                 mostSteps = Math.ceilDiv(steps.size(), 2);
                 if (steps.size() == 1) {
-                    LOG.info(
-                            "Table {} goes straight to its source's current snapshot. {}",
-                            term.state().name(),
-                            e.getMessage());
-                    reconcile(head, head.current());
+                    resumeAt(head, steps.getFirst());
                 }
             }
+        }
+    }
+
+    /** The way here is gone, but this snapshot and later ones may still be asked for. */
+    private void resumeAt(SourceHead head, SourceSnapshot snapshot) {
+        try {
+            reconcile(head, snapshot);
+        } catch (TidemarkException e) {
+            if (!liesInSource(e) || snapshot.id() == head.current().id()) {
+                throw e;
+            }
+            LOG.info(
+                    "Table {} goes straight to its source's current snapshot. {}",
+                    term.state().name(),
+                    e.getMessage());
+            reconcile(head, head.current());
         }
     }
 
