@@ -25,6 +25,7 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.settling.KeyIndexing;
+import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.verify.TakeSurvey;
 import io.tidemark.engine.verify.Verification;
@@ -291,6 +292,43 @@ class UpkeepTest {
         assertThat(verified.rows()).isEqualTo(model.size());
         assertThat(surveys).hasPositiveValue();
         assertThat(server.table("t").tail().commits()).isEmpty();
+    }
+
+    @Test
+    void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
+        settings = settings.with(Map.of("settle_rows_per_key", "100", "settle_millis", "100"));
+        Server first = startWithCommits(8, Retention.DEFAULT);
+        List<String> keySets = first.table("t").tail().keysBetween(0, Long.MAX_VALUE).stream()
+                .map(part -> part.keys().slice().location())
+                .toList();
+        CompletableFuture<?> release = new CompletableFuture<>();
+        heldBack.put(keySets.getLast(), release);
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> reads.contains(keySets.getLast()));
+        int settled = 8 - first.table("t").tail().commits().size();
+        assertThat(settled).isGreaterThanOrEqualTo(4);
+
+        reachable.remove("first").close();
+        reads.clear();
+        release.complete(null);
+        Server second = startServer("second");
+        await().atMost(PATIENCE).until(() -> second.table("t").tail().commits().isEmpty());
+
+        assertThat(reads).doesNotContainAnyElementsOf(keySets.subList(0, settled));
+        assertThat(scan(second)).isEqualTo(model);
+    }
+
+    @Test
+    void settlingIsBehindBeforeReadersAreTurnedAway() {
+        settings = settings.with(Map.of("tail_heap_keys", String.valueOf(5 * ROWS_PER_COMMIT)));
+        Server server = startWithCommits(1, Retention.DEFAULT);
+        assertThat(Settling.isBehind(server.table("t"), settings)).isFalse();
+
+        write(server);
+        write(server);
+
+        assertThat(Settling.isBehind(server.table("t"), settings)).isTrue();
+        assertThat(scan(server)).isEqualTo(model);
     }
 
     @Test
