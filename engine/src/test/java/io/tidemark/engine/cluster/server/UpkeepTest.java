@@ -91,6 +91,8 @@ class UpkeepTest {
 
     @Test
     void manyWorkersReadEachObjectOfACommitOnce() {
+        // Otherwise a small round begins by itself, and the next one has to read the keys of its files.
+        settings = settings.with(Map.of("settle_rows_per_key", "1"));
         Server server = startWithCommits(40, Retention.DEFAULT);
         startWorkers(4);
 
