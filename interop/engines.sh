@@ -16,15 +16,19 @@ java17() {
   echo "$tools/jdk17/lib/jvm/bin/java"
 }
 
+# fetch_jars POM LIST: writes the class path to LIST, unless it is up to date.
+fetch_jars() {
+  [[ $2 -nt $1 ]] && return
+  use_java java
+  maven --quiet --file "$1" dependency:build-classpath -Dmdep.outputFile="$2" >&2 </dev/null
+  touch "$2"
+}
+
 # run_engine NAME HEAP PROGRAM ARGUMENT...: runs a source file of interop/NAME with the jars that its pom.xml lists.
 # With the argument --install it only fetches what that needs.
 run_engine() {
   local folder=$root/interop/$1 classpath=$tools/$1.classpath opens=() package java
-  if [[ ! $classpath -nt $folder/pom.xml ]]; then
-    use_java java
-    locked "$1" maven --quiet --file "$folder/pom.xml" dependency:build-classpath -Dmdep.outputFile="$classpath" >&2 </dev/null
-    touch "$classpath"
-  fi
+  locked "$1" fetch_jars "$folder/pom.xml" "$classpath"
   for package in java.lang java.lang.invoke java.net java.nio java.util java.util.concurrent sun.nio.ch sun.util.calendar; do
     opens+=("--add-opens=java.base/$package=ALL-UNNAMED")
   done
