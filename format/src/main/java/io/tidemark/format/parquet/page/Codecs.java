@@ -49,8 +49,11 @@ public final class Codecs {
         int length = source.remaining();
         int produced = switch (codec) {
             case ZSTD -> decompressZstd(bytes, start, length, target, size);
+            // Snappy's native code trusts the length in its input.
             case SNAPPY ->
-                SnappyBlocks.decompressAll(source, target, size) ? size : snappy(bytes, start, length, target, size);
+                Snappy.uncompressedLength(bytes, start, length) == size
+                        ? Snappy.uncompress(bytes, start, length, target, 0)
+                        : -1;
             case GZIP ->
                 drain(new GZIPInputStream(new ByteArrayInputStream(bytes, start, length), 1 << 13), target, size);
             case BROTLI -> drain(new BrotliInputStream(new ByteArrayInputStream(bytes, start, length)), target, size);
@@ -71,13 +74,6 @@ public final class Codecs {
         } finally {
             DECOMPRESSORS.add(context);
         }
-    }
-
-    /** Snappy's native code trusts the length in its input. */
-    private static int snappy(byte[] bytes, int start, int length, byte[] target, int size) throws IOException {
-        return Snappy.uncompressedLength(bytes, start, length) == size
-                ? Snappy.uncompress(bytes, start, length, target, 0)
-                : -1;
     }
 
     private static int drain(InputStream stream, byte[] target, int size) throws IOException {

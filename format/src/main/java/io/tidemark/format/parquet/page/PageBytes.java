@@ -29,7 +29,7 @@ final class PageBytes implements AutoCloseable {
     private final List<Block> blocks;
     private final CRC32 checksum = new CRC32();
     private final byte[] block = Buffers.take(BLOCK_BYTES);
-    private final @Nullable SnappyBlocks snappy;
+    private final byte[] scratch = Buffers.take(SnappyBlocks.MAX_PREAMBLE_BYTES + SnappyBlocks.MAX_STORED_BYTES);
     private @Nullable InputStream zstd;
     private boolean frameHasChecksum;
     private long likelyEnd;
@@ -51,13 +51,13 @@ final class PageBytes implements AutoCloseable {
         this.position = position;
         this.blockEnd = position / BLOCK_BYTES * BLOCK_BYTES;
         this.likelyEnd = window.position();
-        this.snappy = chunk.codec() == CompressionCodec.SNAPPY ? new SnappyBlocks() : null;
     }
 
     /** Takes what comes before the first block. */
     void begin() throws IOException {
-        if (snappy != null) {
-            ByteBuffer expected = SnappyBlocks.preamble(size);
+        if (chunk.codec() == CompressionCodec.SNAPPY) {
+            ByteBuffer expected =
+                    SnappyBlocks.putPreamble(ByteBuffer.wrap(scratch), size).flip();
             if (!take(expected.remaining()).equals(expected)) {
                 throw new IOException("it states two sizes");
             }
@@ -122,9 +122,7 @@ final class PageBytes implements AutoCloseable {
     @Override
     public void close() throws IOException {
         Buffers.giveBack(block);
-        if (snappy != null) {
-            snappy.close();
-        }
+        Buffers.giveBack(scratch);
         if (zstd != null) {
             zstd.close();
         }
@@ -140,42 +138,41 @@ final class PageBytes implements AutoCloseable {
     private void loadTo(int wantedEnd) throws IOException {
         while (blockEnd < wantedEnd) {
             int length = Math.min(BLOCK_BYTES, size - blockEnd);
-            if (zstd == null) {
-                loadBlock(length);
-            } else if (zstd.readNBytes(block, 0, length) < length) {
-                throw new IOException("it is shorter than it states");
+            if (zstd != null) {
+                if (zstd.readNBytes(block, 0, length) < length) {
+                    throw new IOException("it is shorter than it states");
+                }
+            } else if (chunk.codec() == CompressionCodec.SNAPPY) {
+                SnappyBlocks.decompress(nextStoredBlock(length), scratch, block, length);
+            } else {
+                nextStoredBlock(length).get(block, 0, length);
             }
             blockStart = blockEnd;
             blockEnd += length;
         }
     }
 
-    private void loadBlock(int length) throws IOException {
+    private ByteBuffer nextStoredBlock(int length) throws IOException {
         int number = blockEnd / BLOCK_BYTES;
         long start = window.position();
+        ByteBuffer stored = take(number < blocks.size() ? blocks.get(number).length() : storedLength(length));
+        Block found = new Block(
+                start,
+                stored.remaining(),
+                PageSeal.bodyChecksum(stored.array(), stored.position(), stored.remaining()));
         if (number == blocks.size()) {
-            blocks.add(Block.of(start, take(decompress(peek(SnappyBlocks.MAX_STORED_BYTES), length))));
-            return;
-        }
-        ByteBuffer stored = take(blocks.get(number).length());
-        if (!Block.of(start, stored).equals(blocks.get(number))) {
+            blocks.add(found);
+        } else if (!found.equals(blocks.get(number))) {
             throw window.file()
                     .damaged(chunk.leaf(), "the bytes at " + start + " have changed since they were last read", null);
         }
-        decompress(stored, length);
+        return stored;
     }
 
-    /** Returns how many of the stored bytes it used. */
-    private int decompress(ByteBuffer stored, int length) throws IOException {
-        if (snappy == null) {
-            stored.get(block, 0, length);
-            return length;
-        }
-        int used = snappy.decompress(stored, block, 0, length);
-        if (used < 0) {
-            throw new IOException("it was not compressed in blocks");
-        }
-        return used;
+    private int storedLength(int length) throws IOException {
+        return chunk.codec() == CompressionCodec.SNAPPY
+                ? SnappyBlocks.storedLength(peek(SnappyBlocks.MAX_STORED_BYTES), length)
+                : length;
     }
 
     /** The next stored bytes: at least this many, unless the body ends first. */
