@@ -25,7 +25,7 @@ The roofline is the CPU: 21 core-seconds on 8 cores are 2.6 s, where the disk ne
 | --- | --- | --- |
 | A task was at least a file, so ten files on eight slots took two rounds | 0.5 to 1.3 s | A file of over twice a piece's size is sorted in steps, side by side |
 | Each file got new page buffers, 5 MB for DuckDB's, and each large chunk a new window of 32 MB | 3 to 6 core-seconds on small files | They are reused. On a folder the window is 6 MB, which I did not time alone. |
-| Snappy | 8 of the 21 core-seconds | Our own loop, below |
+| Snappy | 8 of the 21 core-seconds | Nothing: our own loop lost, below |
 | A cold worker | 8 core-seconds, on our own files too | The warm-up now includes a dictionary, whose code was compiled anew in each first postcode build. Not timed alone. The rest remains. |
 | The disk's syncs, four clusters at once | 0.3 to 0.7 s | Nothing: they keep commits quick |
 
@@ -44,10 +44,18 @@ Hexadecimal UUIDs compress by a tenth, into eight tags a row, and literals and c
 | snappy-java 1.1.10, native | 68 to 81 | 24 to 25 |
 | aircompressor 2.0 | 84 to 87, beside 80 | |
 | One move of 16 bytes for either kind of tag, and a branch for longer ones | 58 | 17 |
-| **One move of 32 bytes** | 48 to 50 | 14 to 15 |
+| One move of 32 bytes | 48 to 50 | 14 to 15 |
 
-A whole scan of 10 million keys went from 944 to 672 ms on Spark's file, from 986 to 689 on pyarrow's and from 809 to 706 on DuckDB's. A decoder of our own is a cost, so it takes only
-plain blocks of 64 KB, and gives everything else, damage included, to the library. Fetches need those blocks' bounds anyway, and their separate walk over the tags (`846d3c92`) went away.
+A whole scan of 10 million keys went from 944 to 672 ms on Spark's file, from 986 to 689 on pyarrow's and from 809 to 706 on DuckDB's. So I put it in (`035db778`), and that was a mistake.
+In a worker, with all 32 cores busy, it lost. Core-seconds for 100 million keys in DuckDB's and pyarrow's files, four clusters at once, in the one round in which the host was equally busy for both:
+
+| Decoder | First build | Later build | Seconds, first |
+| --- | --- | --- | --- |
+| **The library** | 32 | 22 | 5.8 to 5.9 |
+| Ours, even with a warm-up of its own | 36 to 37 | 26 | 6.1 to 6.6 |
+
+Two earlier machines agree: 29 core-seconds for a first build with the library on one, and 31 to 34 with ours on the other. My guess is that a core's second thread fills the gaps that mispredictions leave,
+so that instructions count and ours has more. The library is back. Fetches find its blocks by a walk over the tags.
 
 ## One row of a large page
 
@@ -74,3 +82,22 @@ For 30 billion wide rows it comes to 240 GB. Making an `Instant` of each value t
 
 Workers already shared the files of a large commit, but `import` into a new table and commits with values in their paths went another way, wholly on the server. All three now share from 256 files on.
 The server still works from the other end, so that an import never waits for workers, and with 200 slots its part should be about 2%. That is arithmetic. A folder's import still reads each footer on the server first, to find the columns.
+
+## Against older versions
+
+Our own files, with the store in memory, 8 cores, and the three sizes at once. The versions ran by turns on a host that was busy with other work. Every run is listed, in seconds, and no checked answer was wrong.
+*Candidate* is `8bbef411` with the warm-up for our Snappy loop, which was then dropped.
+
+| Rows | Version | Key: first | later | Postcode: first | later |
+| --- | --- | --- | --- | --- | --- |
+| 100 million | `c1dabe3` | 5.10, 5.05, 5.47 | 2.94, 2.50, 3.25 | 3.85, 4.14, 4.54 | 3.00, 2.90, 3.06 |
+| | `64c9290` | 3.54, 3.41, 3.75 | 2.20, 2.36, 2.51 | 2.36, 2.57, 2.79 | 2.10, 2.12, 2.11 |
+| | Candidate | 3.74, 2.76, 4.11 | 2.38, 2.23, 2.74 | 2.67, 2.44, 3.12 | 2.15, 2.07, 2.15 |
+| 10 million | `c1dabe3` | 1.97, 2.07, 2.42 | 0.68, 0.69, 0.77 | 1.65, 1.55, 1.77 | 0.64, 0.63, 0.66 |
+| | `64c9290` | 1.05, 0.99, 1.16 | 0.43, 0.40, 0.53 | 0.56, 0.51, 0.45 | 0.43, 0.42, 0.50 |
+| | Candidate | 1.29, 1.22, 1.27 | 0.38, 0.35, 0.49 | 0.62, 0.52, 0.76 | 0.46, 0.40, 0.49 |
+| 500,000 | `c1dabe3` | 0.93, 0.81, 0.95 | 0.15, 0.15, 0.18 | 0.51, 0.50, 0.54 | 0.26, 0.20, 0.20 |
+| | `64c9290` | 0.39, 0.41, 0.38 | 0.11, 0.08, 0.12 | 0.14, 0.12, 0.13 | 0.12, 0.13, 0.12 |
+| | Candidate | 0.58, 0.42, 0.57 | 0.12, 0.08, 0.17 | 0.14, 0.17, 0.16 | 0.11, 0.09, 0.12 |
+
+So the candidate's very first build of a small table was 0.2 s slower than that of `64c9290`.
