@@ -101,3 +101,11 @@ Our own files, with the store in memory, 8 cores, and the three sizes at once. T
 | | Candidate | 0.58, 0.42, 0.57 | 0.12, 0.08, 0.17 | 0.14, 0.17, 0.16 | 0.11, 0.09, 0.12 |
 
 So the candidate's very first build of a small table was 0.2 s slower than that of `64c9290`.
+Without that warm-up, on a quiet host and again by turns, the gap was gone. The first postcode build of 10 million rows stayed a little slower in all three runs.
+
+| Rows | Version | Key: first | later | Postcode: first | later |
+| --- | --- | --- | --- | --- | --- |
+| 10 million | `64c9290` | 1.33, 1.13, 0.99 | 0.33, 0.41, 0.37 | 0.44, 0.44, 0.44 | 0.41, 0.40, 0.38 |
+| | With the library's Snappy | 1.06, 1.14, 0.87 | 0.35, 0.32, 0.32 | 0.48, 0.48, 0.53 | 0.36, 0.43, 0.40 |
+| 500,000 | `64c9290` | 0.39, 0.49, 0.39 | 0.10, 0.10, 0.10 | 0.14, 0.11, 0.08 | 0.11, 0.11, 0.10 |
+| | With the library's Snappy | 0.45, 0.28, 0.40 | 0.09, 0.11, 0.09 | 0.12, 0.15, 0.12 | 0.08, 0.08, 0.10 |
