@@ -109,3 +109,21 @@ Without that warm-up, on a quiet host and again by turns, the gap was gone. The 
 | | With the library's Snappy | 1.06, 1.14, 0.87 | 0.35, 0.32, 0.32 | 0.48, 0.48, 0.53 | 0.36, 0.43, 0.40 |
 | 500,000 | `64c9290` | 0.39, 0.49, 0.39 | 0.10, 0.10, 0.10 | 0.14, 0.11, 0.08 | 0.11, 0.11, 0.10 |
 | | With the library's Snappy | 0.45, 0.28, 0.40 | 0.09, 0.11, 0.09 | 0.12, 0.15, 0.12 | 0.08, 0.08, 0.10 |
+
+## Large pages, as built
+
+Spark and pyarrow write pages of 1 MB, and DuckDB one page for a whole chunk. A fetch reads only a part of a page of over 128 KB, and
+holds at most 4 MB of it at a time, if the page has plain values of version 1 and is uncompressed or in Snappy or zstd.
+
+| Case | What a fetch reads |
+| --- | --- |
+| The file has no offset index | First every page header of the chunk, one after the other, since only the sum of their rows vouches for each. For a list or a map it reads the whole chunk. |
+| Text or binary, with no checksum and no nulls | The page up to the row, and the lengths of the next four values |
+| A page with a checksum, with nulls or with values of one width | The whole page, since its end can show damage before the row. Spark writes checksums. |
+| A part of a page that this node has read before, unless it is in zstd | The row's block of 64 KB, checked against a checksum from the first reading |
+
+Lists, maps, optional fields of optional structs, and other encodings and codecs are read a page at a time.
+
+On S3 a first fetch from pyarrow's files waits for 30 to 55 page headers in turn. An import reads only footers, except for
+[columns that statistics cannot vouch for](../docs/types.md). Spark's default timestamps are such a column: it costs 5 to 8 bytes and 25 ns a row, which is 0.15% of a wide file and
+a tenth of a narrow one. From 256 files on, the workers share that reading with the server.

@@ -77,3 +77,14 @@ index can give another row, and a valid page of another file passes. We consider
 We took the seal. It covers the header, the page's offset and its first row, so the offset index needs no checksum of its
 own. parquet-java 1.18, Iceberg 1.12, pyarrow 25 and DuckDB 1.5 all read such files. `DamageTest` flips every bit of
 a file's indexes, footer and small pages, and accepts only the right answer or an error that names the file.
+
+## What the writer writes
+
+Files have field ids, Iceberg's physical types, version 1 pages, zstd level 1 and an offset index.
+
+| | |
+| --- | --- |
+| Row group | 64 MB compressed, or 1,048,576 rows; the writer holds one in memory |
+| Page | 8 KB if values average over 64 bytes, else 32 KB; at most about 4,096 values |
+| Dictionary | if at least a quarter of the chunk's first page is repeats, up to 64 KB |
+| Statistics | null counts; least and greatest, except for floats, booleans, UUIDs, decimals over 18 digits and values over 64 bytes |
