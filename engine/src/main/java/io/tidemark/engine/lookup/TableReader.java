@@ -221,8 +221,14 @@ public final class TableReader {
             long indexId = ready(state.index(indexName)).id();
             long instant = at == null ? state.instant() : at;
             state.checkReadable(instant);
+            TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
+            // The first round after a build can outlast the retention. The next has less to do.
+            while (at == null && instant < settled.horizon()) {
+                instant = settled.instant();
+                settled = views.settled(settled, instant, true);
+            }
             return views.recovering(
-                    source.surveyors(state) == null ? state : views.settled(state, instant, true),
+                    settled,
                     instant,
                     view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
                             .verify());

@@ -83,6 +83,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A keyed table whose every step a test takes itself, on the real state machine and formats, beside a plain model. */
 final class HandDrivenTable implements TableSource, AutoCloseable {
@@ -98,6 +99,10 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     final TableReader reader = new TableReader(context, this);
 
     boolean hasWorkers;
+    /** Null for a table that does not settle on request. */
+    @Nullable
+    Runnable onRequestToSettle;
+
     long taskRows = Settings.DEFAULT.taskRows();
     final AtomicLong surveyBytes = new AtomicLong();
     final AtomicInteger looksBeforeWorkersCome = new AtomicInteger();
@@ -129,6 +134,14 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     @Override
     public TableState fresh() {
         return state;
+    }
+
+    @Override
+    public boolean settle(long instant, boolean atAnyCost) {
+        if (onRequestToSettle != null) {
+            onRequestToSettle.run();
+        }
+        return onRequestToSettle != null;
     }
 
     @Override

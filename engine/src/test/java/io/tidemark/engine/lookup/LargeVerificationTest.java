@@ -83,6 +83,23 @@ class LargeVerificationTest {
     }
 
     @Test
+    void settlingThatOutlastsTheRetentionMovesTheVerificationToALaterInstant() {
+        List<List<Object[]>> files = files(1, 50, row -> "id" + row);
+        table.firstImport(files, files::get);
+        table.upsert(new Object[] {"new", "code", 1L});
+        table.onRequestToSettle = () -> {
+            table.onRequestToSettle = table::settle;
+            table.settle();
+            table.clean(table.upsert(new Object[] {"newer", "code", 1L}));
+        };
+
+        Verification found = table.reader.verify("by_id", null);
+
+        assertThat(found.exact()).isTrue();
+        assertThat(found.rows()).isEqualTo(52);
+    }
+
+    @Test
     void keysThatWereWrittenAgainAreNoSuspects() {
         List<List<Object[]>> files = files(1, 50, row -> "id" + row);
         table.firstImport(files, files::get);
