@@ -39,7 +39,7 @@ The changes were not timed one at a time at full size: each minute of that clust
 ## The import
 
 Workers inspect groups of files from the front of the list, and the server takes groups from the back, withdrawing their tasks. So no import waits for a worker that is busy, lost or blind to its files, and nothing is polled.
-A worker reports no error: the server reads that group again and gives its own. This took the import from 150 s to 26.6 s, and 22.3 s the second time.
+A worker reports no error: the server reads that group again and gives its own. This took the import from 150 s to 26.6 s, and 22.3 and 22.7 s in later runs.
 
 A file still takes two requests. One read of its end would give the size and ETag too, but the stores answer a stat four times as fast as a read, so that would save about 2 s. The record is still one, and on one machine it took the
 sequencer's thread 2 to 3 s for 229,000 files. A first import has no commits behind it. A later one of that size would hold them for as long.
@@ -76,6 +76,18 @@ What is left, by arithmetic and not built:
 | Overlap the server's part of the import with the workers' | About 8 |
 | Read each footer once, not three times | 17 of the stores' time, and 2 of the workers' |
 
+## With faults
+
+In another run ten workers were frozen and the sequencer was killed 177 s into the builds. **They took 244 s, which is 47 s more and misses the goal of 30.** The longest write took 1.5 s, and the write p99 went from 98 ms (196 writes) to 108.
+
+Not all of that is the faults. Sorting had ended 7 s later than in the first run, and both builds ended it together, so the barrier did show: the workers were 54% busy for ten seconds. The faults then came when only 9 of 60 billion entries
+were recorded as merged, not near the end. After them the workers stayed 72 to 86% busy, and the builds made 740,000 more store requests, as a tenth of the slices came from the stores. They wrote 38 GB more.
+
+A new sequencer does not take over the results of running tasks. I had reckoned those at one task's length, about 10 s, and the run cannot tell that from the other losses. Which build ends its sorting first is left to a race, and should not be.
+A crash of every node at 90% was not run at this size. By arithmetic it loses half of 400 tasks of 7,800, or 2.6% of the work, and less among the last ones, which are smaller.
+
+A run between these two ended when a data store's machine was lost with its disk. Its build waited for the store.
+
 ## Small tables
 
 By turns against `64c9290` on four cores of a busy machine, with a folder in memory. Each figure is the median of three warm builds, in seconds, for three turns.
@@ -87,6 +99,9 @@ By turns against `64c9290` on four cores of a busy machine, with a folder in mem
 
 The turns differ by more than the versions. But the smallest key build took 0.05 core-seconds and two requests more in every turn, and I did not find out why. The later version has all the changes since that release.
 
-## What the first run found
+## What the runs found
 
 Counting the duplicate keys held a pin, and went on after its index was dropped. It kept half the slots, and held up cleanup for six minutes until I restarted the sequencer. It now ends with its index.
+
+Both verifications then failed with `expired`. Each first waits for its instant to be settled, and the first round after a build probably took the 150 s after which they failed, with a retention of 60 s. The stores' traffic shows that neither had begun to read the columns.
+A verification of the latest instant now moves on to a later one.
