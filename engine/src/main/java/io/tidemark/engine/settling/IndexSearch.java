@@ -88,12 +88,12 @@ final class IndexSearch {
     }
 
     private List<Step> plan(SettleRange.ProbedRun run, RunFiles files) {
-        int[] numbers = IntStream.range(0, floors.length)
-                .filter(number -> Address.fileId(floors[number]) <= run.lastFileId())
-                .toArray();
-        long[] hashes = Arrays.stream(numbers)
-                .mapToLong(number -> writes.key(starts[number]))
-                .toArray();
+        int[] numbers = new int[floors.length];
+long[] wanted = new long[floors.length];
+int count = 0;
+for (int number = 0; number < floors.length; number++) {
+if (Address.fileId(floors[number]) <= run.lastFileId()) { numbers[count] = number; wanted[count++] = writes.key(starts[number]); } }
+long[] hashes = count == wanted.length ? wanted : Arrays.copyOf(wanted, count);
         return new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies())
                 .plan(hashes.length == 0 ? List.of() : run.shards(), kept, hashes).stream()
                         .map(probes -> new Step(probes, numbers, files))

@@ -31,10 +31,18 @@ final class Keepers {
 
     private record Choice(int range, String worker, long score) {}
 
-    private final Term term;
+    /** Each keeper has at most about this share of a task's rows to catch up on. */
+private static final int SHARE_OF_TASK_ROWS_UNSETTLED = 8;
+
+private static final int MOST_KEEPERS_FOR_INGEST = 32;
+
+private final Term term;
     private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
 
-    Keepers(Term term) {
+    /** It never falls within a term, as other ranges need other copies. */
+private volatile long keepersForIngest;
+
+Keepers(Term term) {
         this.term = term;
     }
 
@@ -48,9 +56,10 @@ final class Keepers {
         List<String> sound = all.stream()
                 .filter(worker -> !failedAtNanos.containsKey(worker))
                 .toList();
-        return assign(
-                state.id(), state.files().live().rows(), term.settings().taskRows(), sound.isEmpty() ? all : sound);
-    }
+        long taskRows = term.settings().taskRows();
+keepersForIngest = Math.clamp(state.tail().keyCount() * SHARE_OF_TASK_ROWS_UNSETTLED / taskRows, keepersForIngest, MOST_KEEPERS_FOR_INGEST);
+double keepersForRows = Math.sqrt((double) state.files().live().rows() / taskRows / TASKS_OF_ROWS_IN_A_RANGE);
+return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound); }
 
     /** A failure may be the keeper's own, so any worker tries again. If the keeper has left, the next round chooses anew. */
     <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
@@ -67,8 +76,7 @@ final class Keepers {
     }
 
     /** The number of ranges is a power of two. */
-    static List<String> assign(String table, long rows, long taskRows, List<String> workers) {
-        double wanted = Math.min(workers.size(), Math.sqrt((double) rows / taskRows / TASKS_OF_ROWS_IN_A_RANGE));
+    private static List<String> assign(String table, double useful, List<String> workers) { double wanted = Math.min(workers.size(), useful);
         int ranges = Integer.highestOneBit((int) Math.max(1, wanted * 4 / 3));
         List<Choice> choices = IntStream.range(0, ranges)
                 .boxed()

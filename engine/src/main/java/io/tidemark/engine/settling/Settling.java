@@ -56,18 +56,18 @@ public final class Settling {
         this.keepers = new Keepers(term);
         this.lastRoundNanos = term.scheduler().nanoTime();
         this.rounds = new Rounds(term, Duration.ZERO);
-        this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 4);
+        this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 2);
     }
 
-    /** Whether the tail holds several of the longest rounds, or is half way to turning readers away. */
+    /** Whether the tail holds more than its rounds should leave, or is half way to turning readers away. */
     public static boolean isBehind(TableState state, Settings settings) {
-        long round = IndexShare.usable(state) == null ? settings.settleKeys() : longestIndexedRound(settings);
-        return state.tail().keyCount() >= Math.min(ROUNDS_BEHIND * round, settings.tailHeapKeys() / 2)
+        long usual = IndexShare.usable(state) == null ? ROUNDS_BEHIND * settings.settleKeys() : longestIndexedRound(settings);
+        return state.tail().keyCount() >= Math.min(usual, settings.tailHeapKeys() / 2)
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 
     private static long longestIndexedRound(Settings settings) {
-        return Math.ceilDiv(settings.settleKeys(), 8);
+        return Math.ceilDiv(settings.settleKeys(), 4);
     }
 
     /** Whether a round reads little beside its own keys. */

@@ -4,6 +4,7 @@ package io.tidemark.store.health;
  * A store has failed this process, or kept it waiting, for seconds on end.
  *
  * @param store its place in the cluster's layout, which is the same on every node
+ * @param failing and not merely slow
  * @param crippling it fails outright, and no other store can take its place
  */
-public record Ailment(int store, String problem, boolean crippling) {}
+public record Ailment(int store, String problem, boolean failing, boolean crippling) {}

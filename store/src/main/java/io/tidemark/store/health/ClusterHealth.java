@@ -123,7 +123,7 @@ public final class ClusterHealth implements StoreHealth {
                             members.indexOf(this),
                             "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
                                     + trouble.problem(),
-                            vital && trouble.failing()));
+                            trouble.failing(), vital && trouble.failing()));
             limps();
             if (ailment.isPresent() != reported) {
                 reported = ailment.isPresent();

@@ -112,7 +112,7 @@ public final class TaskBoard {
                     .toList()
                     .forEach(id -> giveUp(seat, id).attempts.lost(seat, scheduler.nanoTime()));
             fill(seat, Spread.EVEN);
-            standsStill = seats.size() <= MOST_WORKERS_THAT_STAND_STILL;
+            standsStill = seats.size() <= MOST_WORKERS_THAT_STAND_STILL && !shares.anyIsBehind();
             busy = !seat.leases.isEmpty();
         }
         awaitNews(seat, reply, standsStill && busy);

@@ -51,7 +51,7 @@ final class Fitness {
         }
         Optional<String> fitter = Optional.empty();
         try {
-            fitter = recent.isEmpty() ? fitter : findFitter();
+            fitter = recent.stream().allMatch(this::passesTheProbe) ? fitter : findFitter();
         } finally {
             String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
                     .orElse(null);
@@ -70,7 +70,10 @@ final class Fitness {
                 && stores.stream().allMatch(health::isQuick);
     }
 
-    private Optional<String> findFitter() {
+    /** An overloaded store is slow for whoever uses it most, so this server takes the same test as the others. */
+private boolean passesTheProbe(Ailment ailment) { return !ailment.failing() && health.isQuick(ailment.store()); }
+
+private Optional<String> findFitter() {
         Message question =
                 new Message.TryStores(recent.stream().map(Ailment::store).toList());
         List<String> others = new ServerDirectory(host.node().store())
