@@ -89,11 +89,15 @@ final class IndexSearch {
 
     private List<Step> plan(SettleRange.ProbedRun run, RunFiles files) {
         int[] numbers = new int[floors.length];
-long[] wanted = new long[floors.length];
-int count = 0;
-for (int number = 0; number < floors.length; number++) {
-if (Address.fileId(floors[number]) <= run.lastFileId()) { numbers[count] = number; wanted[count++] = writes.key(starts[number]); } }
-long[] hashes = count == wanted.length ? wanted : Arrays.copyOf(wanted, count);
+        long[] wanted = new long[floors.length];
+        int count = 0;
+        for (int number = 0; number < floors.length; number++) {
+            if (Address.fileId(floors[number]) <= run.lastFileId()) {
+                numbers[count] = number;
+                wanted[count++] = writes.key(starts[number]);
+            }
+        }
+        long[] hashes = count == wanted.length ? wanted : Arrays.copyOf(wanted, count);
         return new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies())
                 .plan(hashes.length == 0 ? List.of() : run.shards(), kept, hashes).stream()
                         .map(probes -> new Step(probes, numbers, files))

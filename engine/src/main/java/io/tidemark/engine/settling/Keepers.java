@@ -32,17 +32,17 @@ final class Keepers {
     private record Choice(int range, String worker, long score) {}
 
     /** Each keeper has at most about this share of a task's rows to catch up on. */
-private static final int SHARE_OF_TASK_ROWS_UNSETTLED = 8;
+    private static final int SHARE_OF_TASK_ROWS_UNSETTLED = 8;
 
-private static final int MOST_KEEPERS_FOR_INGEST = 32;
+    private static final int MOST_KEEPERS_FOR_INGEST = 32;
 
-private final Term term;
+    private final Term term;
     private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
 
     /** It never falls within a term, as other ranges need other copies. */
-private volatile long keepersForIngest;
+    private volatile long keepersForIngest;
 
-Keepers(Term term) {
+    Keepers(Term term) {
         this.term = term;
     }
 
@@ -57,9 +57,13 @@ Keepers(Term term) {
                 .filter(worker -> !failedAtNanos.containsKey(worker))
                 .toList();
         long taskRows = term.settings().taskRows();
-keepersForIngest = Math.clamp(state.tail().keyCount() * SHARE_OF_TASK_ROWS_UNSETTLED / taskRows, keepersForIngest, MOST_KEEPERS_FOR_INGEST);
-double keepersForRows = Math.sqrt((double) state.files().live().rows() / taskRows / TASKS_OF_ROWS_IN_A_RANGE);
-return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound); }
+        keepersForIngest = Math.clamp(
+                state.tail().keyCount() * SHARE_OF_TASK_ROWS_UNSETTLED / taskRows,
+                keepersForIngest,
+                MOST_KEEPERS_FOR_INGEST);
+        double keepersForRows = Math.sqrt((double) state.files().live().rows() / taskRows / TASKS_OF_ROWS_IN_A_RANGE);
+        return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound);
+    }
 
     /** A failure may be the keeper's own, so any worker tries again. If the keeper has left, the next round chooses anew. */
     <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
@@ -76,7 +80,8 @@ return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEm
     }
 
     /** The number of ranges is a power of two. */
-    private static List<String> assign(String table, double useful, List<String> workers) { double wanted = Math.min(workers.size(), useful);
+    private static List<String> assign(String table, double useful, List<String> workers) {
+        double wanted = Math.min(workers.size(), useful);
         int ranges = Integer.highestOneBit((int) Math.max(1, wanted * 4 / 3));
         List<Choice> choices = IntStream.range(0, ranges)
                 .boxed()

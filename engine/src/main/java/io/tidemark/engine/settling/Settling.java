@@ -61,7 +61,9 @@ public final class Settling {
 
     /** Whether the tail holds more than its rounds should leave, or is half way to turning readers away. */
     public static boolean isBehind(TableState state, Settings settings) {
-        long usual = IndexShare.usable(state) == null ? ROUNDS_BEHIND * settings.settleKeys() : longestIndexedRound(settings);
+        long usual = IndexShare.usable(state) == null
+                ? ROUNDS_BEHIND * settings.settleKeys()
+                : longestIndexedRound(settings);
         return state.tail().keyCount() >= Math.min(usual, settings.tailHeapKeys() / 2)
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }

@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 final class HashPages {
     private static final int GROUPS_PER_PAGE = 8;
     /** From here on, it is cheaper to decode every entry once than to search for each hash. */
-private static final int DENSE_PROBES_PER_PAGE = 2 * GROUPS_PER_PAGE;
+    private static final int DENSE_PROBES_PER_PAGE = 2 * GROUPS_PER_PAGE;
 
-private static final int MOST_GAP_PAGES = 4;
+    private static final int MOST_GAP_PAGES = 4;
     private static final int MOST_PAGES_PER_READ = 64;
     private static final long HASH_MASK = (1L << KeyHash.BITS) - 1;
 
@@ -57,8 +57,11 @@ private static final int MOST_GAP_PAGES = 4;
 
     /** Gives the entries of {@code hashes[from, to)}, which ascend strictly. Throws if the source's bytes have changed. */
     void find(long[] hashes, int from, int to, Source source, HashProbe.Hits hits) throws IOException {
-        if (to - from > (long) DENSE_PROBES_PER_PAGE * firstHashes.length) { merge(hashes, from, to, source, hits); return; }
-int[] firstPages = new int[to - from];
+        if (to - from > (long) DENSE_PROBES_PER_PAGE * firstHashes.length) {
+            merge(hashes, from, to, source, hits);
+            return;
+        }
+        int[] firstPages = new int[to - from];
         for (int i = 0, page = 0; i < firstPages.length; i++) {
             long hash = hashes[from + i];
             // The entries of a hash may begin at the end of the page before.
@@ -81,7 +84,9 @@ int[] firstPages = new int[to - from];
                     checked = -1;
                 }
                 int start = starts[page] - starts[readFrom];
-                if (page != checked) { check(buffer, start, page); }
+                if (page != checked) {
+                    check(buffer, start, page);
+                }
                 checked = page;
                 search(buffer, start, entries[page], hash, from + i, hits);
             }
@@ -89,31 +94,41 @@ int[] firstPages = new int[to - from];
     }
 
     private void merge(long[] hashes, int from, int to, Source source, HashProbe.Hits hits) throws IOException {
-int probe = from;
-for (int first = 0; first < firstHashes.length; first += MOST_PAGES_PER_READ) {
-int end = Math.min(firstHashes.length, first + MOST_PAGES_PER_READ);
-int length = starts[end] - starts[first];
-byte[] bytes = new byte[length + Bits.PADDING];
-source.read(starts[first], bytes, length);
-for (int page = first; page < end; page++) {
-int at = starts[page] - starts[first];
-check(bytes, at, page);
-for (int left = entries[page]; left > 0; left -= Bits.GROUP) {
-int count = Math.min(left, Bits.GROUP);
-int gaps = at + HashCuts.BYTES;
-long found = firstHash(bytes, at);
-for (int entry = 0; entry < count; entry++) {
-found += Bits.get(bytes, gaps, entry);
-while (probe < to && hashes[probe] < found) { probe++; }
-if (probe < to && hashes[probe] == found) { hits.accept(probe, Bits.get(bytes, Bits.skipGroup(bytes, gaps, count), entry)); }
-}
-at = endOfGroup(bytes, at, count);
-} } } }
+        int probe = from;
+        for (int first = 0; first < firstHashes.length; first += MOST_PAGES_PER_READ) {
+            int end = Math.min(firstHashes.length, first + MOST_PAGES_PER_READ);
+            int length = starts[end] - starts[first];
+            byte[] bytes = new byte[length + Bits.PADDING];
+            source.read(starts[first], bytes, length);
+            for (int page = first; page < end; page++) {
+                int at = starts[page] - starts[first];
+                check(bytes, at, page);
+                for (int left = entries[page]; left > 0; left -= Bits.GROUP) {
+                    int count = Math.min(left, Bits.GROUP);
+                    int gaps = at + HashCuts.BYTES;
+                    long found = firstHash(bytes, at);
+                    for (int entry = 0; entry < count; entry++) {
+                        found += Bits.get(bytes, gaps, entry);
+                        while (probe < to && hashes[probe] < found) {
+                            probe++;
+                        }
+                        if (probe < to && hashes[probe] == found) {
+                            hits.accept(probe, Bits.get(bytes, Bits.skipGroup(bytes, gaps, count), entry));
+                        }
+                    }
+                    at = endOfGroup(bytes, at, count);
+                }
+            }
+        }
+    }
 
-private void check(byte[] bytes, int start, int page) throws IOException {
-if (Envelope.checksum(bytes, start, starts[page + 1] - starts[page]) != checksums[page]) { throw new IOException("A copy of an index's page has changed"); } }
+    private void check(byte[] bytes, int start, int page) throws IOException {
+        if (Envelope.checksum(bytes, start, starts[page + 1] - starts[page]) != checksums[page]) {
+            throw new IOException("A copy of an index's page has changed");
+        }
+    }
 
-private static int endOfRead(int page, int[] firstPages, int nextProbe) {
+    private static int endOfRead(int page, int[] firstPages, int nextProbe) {
         int last = page;
         for (int i = nextProbe;
                 i < firstPages.length

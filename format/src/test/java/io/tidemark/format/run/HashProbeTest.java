@@ -59,7 +59,7 @@ class HashProbeTest {
     void aRangeGivesEveryRowOfItsKeys(int shares) {
         IndexCopies copies = new IndexCopies(scratch, 1 << 30, scheduler);
         for (int share = 0; share < shares; share++) {
-            for (int step : new int[] {1_000_001, 997, 3}) {
+            for (int step : new int[] {1_000_001, 997, 3, 1}) {
                 check(copies, HashRange.share(share, shares), step);
             }
         }

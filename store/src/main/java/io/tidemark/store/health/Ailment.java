@@ -5,6 +5,10 @@ package io.tidemark.store.health;
  *
  * @param store its place in the cluster's layout, which is the same on every node
  * @param failing and not merely slow
- * @param crippling it fails outright, and no other store can take its place
+ * @param vital no other store can take its place
  */
-public record Ailment(int store, String problem, boolean failing, boolean crippling) {}
+public record Ailment(int store, String problem, boolean failing, boolean vital) {
+    public boolean crippling() {
+        return failing && vital;
+    }
+}

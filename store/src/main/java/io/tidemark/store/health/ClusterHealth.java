@@ -123,7 +123,8 @@ public final class ClusterHealth implements StoreHealth {
                             members.indexOf(this),
                             "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
                                     + trouble.problem(),
-                            trouble.failing(), vital && trouble.failing()));
+                            trouble.failing(),
+                            vital));
             limps();
             if (ailment.isPresent() != reported) {
                 reported = ailment.isPresent();

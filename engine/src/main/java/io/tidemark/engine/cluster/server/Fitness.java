@@ -70,10 +70,12 @@ final class Fitness {
                 && stores.stream().allMatch(health::isQuick);
     }
 
-    /** An overloaded store is slow for whoever uses it most, so this server takes the same test as the others. */
-private boolean passesTheProbe(Ailment ailment) { return !ailment.failing() && health.isQuick(ailment.store()); }
+    /** One overloaded store of several is slow for whoever uses it most, so this server takes the same test as the others. */
+    private boolean passesTheProbe(Ailment ailment) {
+        return !ailment.failing() && !ailment.vital() && health.isQuick(ailment.store());
+    }
 
-private Optional<String> findFitter() {
+    private Optional<String> findFitter() {
         Message question =
                 new Message.TryStores(recent.stream().map(Ailment::store).toList());
         List<String> others = new ServerDirectory(host.node().store())
