@@ -48,18 +48,48 @@ Both sides ran on top of settling by key range. The new one is `e593ec63`.
 | One machine, a folder | Not run | +22 (13 to 33); 8.7 s |
 | Separate machines, ten times the rate | Failed | Failed |
 
-[The manual](../docs/performance/ingest.md) has the wide rows. None of these causes was traced:
+Wide rows with stores apart gave +55 (9 to 128). Only the first of these causes was traced:
 
-- **Stores apart is a loss against the pace.** The commit call rose too, and a locked step took 144 ms, so the log was slow. It shared two cores with the uploads, which builds read. We had made two choices there with no measurement.
-  Only workers on the server's machine stood still. And the sure places, meant for S3, gave this store about three. `aebb4586` undoes both, **and has not been measured.** The unlimited traffic to the data store may also fill the tunnels,
-  which only the pace's second controller would have noticed. If the rise stays, look there.
-- **With S3's delay** writes leave no gaps, and a MinIO of 4 cores stood in for S3. Some fifteen large reads at once can saturate that, while the delay hides its queue from the limit.
+- **Stores apart was a loss against the pace.** [The limit had let bursts through](#a-ceiling-for-nearby-stores).
+- **With S3's delay** writes leave no gaps, and a MinIO of 4 cores stood in for S3. Some fifteen large reads at once can saturate that, while the delay hides its queue from the limit. But three later runs with about as many requests in flight gave -9 to +1, so the +27 may have been those machines.
 - **On one machine** what is left is the stop's delay, the writers that give no notice, and the entries. The folder gave +6 before settling ran every two seconds, and +22 after, within each other's noise.
 - **Wide builds are slow by the factor** because they take only about a second when quiet. Under ingest they also read each new commit's file, between stops.
 - **At ten times the rate** one worker of 8 cores fell behind with settling under both designs, while only 20 to 45% busy. Lookups were refused for the tail's length, or the store's 32 GB filled up.
   One machine was not run at that rate.
 
 Not measured: the rise with both indexes ready, and many workers on one endpoint. Each always has one request in flight there, so a hundred can saturate a small store.
+
+## A ceiling for nearby stores
+
+A throw-away trace recorded every store request, task, stop and write, and each machine's CPU ten times a second. It stayed on in the runs below.
+
+**The slow writes fell in bursts of the worker's small reads from the upload store.** Backfills and settling's first step read hundreds of recent files at once. The limit allowed 25 to 32 requests in flight on 2 cores, which were then
+50 to 87% busy, and a writer's put took up to 160 ms in place of 20. The sequencer wrote under one more log object a second than when idle, and no slow write that we examined met cleanup's deletes.
+
+The limit looks for a queue in the worker's own latencies. But a read takes 4 ms from a calm worker and 15 ms from one whose cores and network are busy, and a worker reads when it is busy. So the limit learned the busy time as the best.
+
+These runs had only 500 to 850 writes a side, each on machines of its own, so the p90 says more than the p99. None repeated the +256.
+
+| Narrow rows, stores apart | Most in flight | Rise of the p50, p90 and p99 | Builds, s |
+| --- | --- | --- | --- |
+| As in the sweep | 25 | +9, +21, +42 | 12 to 17 |
+| Our guess, `aebb4586`: every worker stands still, and no sure places | 32 | +11, +11, +22 | 33 to 41, on slow machines |
+| That, and a limit at the data store too, in case the tunnels were full | 21 | +25, +23, +32 | 16 to 33 |
+| That guess, and one request for each lane | 2 | +6, +17, +12 | 21 to 25 |
+| A ceiling of one, and no stops | 2 | +8, +8, -2 | 19 to 36 |
+| A ceiling of one, and stops for requests only, up to 75% of the time | 3 | +5, +4, +6 | 24 to 35 |
+
+`64bba0e0` took the ceiling, and on other machines stops only the requests, since their CPU slows no write. The ceiling is one request for every ten commits a second, so that upkeep's room grows with ingest. That slope has not been measured.
+Large reads keep the old limit, since a caller waits for them. With S3's delay a ceiling of 4 gained nothing (-2 against -4) and made builds a third longer, so it lifts with the distance. Our first bound for "nearby", 8 ms, failed
+on two machines of four, whose busy workers never averaged less. It is 16 ms. Buckets on AWS are exempt, but another large store that answers as quickly gets the ceiling.
+
+[The manual](../docs/performance/ingest.md) has the long runs. We ended the narrow ones on separate machines before their quiet builds and their last check of answers.
+
+- **The price is speed.** With stores apart the median narrow build took 44 s in a run of 22 minutes, against the sweep's 10.5 s and the pace's 25 s in runs of 15, on smaller tables. Here each build reads every recent file, one at a time.
+  On one machine with MinIO the factor went from 2.1 to 3.0, for a rise of +17 against +20. And one request that hangs holds up its lane at that endpoint.
+- **Stops end just when they are needed.** Once slow writes fill half the time, nothing waits for them. In the wide run the 8% of writes with no stop had a p99 of 162 ms, and the others 103. Cause and effect are mixed there.
+  Allowing 75% gave +2 (-2 to 11) against +6 (-7 to 14). On the machines that had given +27 it gave 0 (-19 to 13), but their host stole less by then. That shows no sure gain, so it stays at half. Try it first on wide rows.
+- **Writers that only register files are many of the slowest writes.** They give no notice, and their commit makes six requests in a row, so each small delay counts six times.
 
 ## Heavy reads
 
