@@ -20,6 +20,8 @@ It has found no lost or doubled commit, and no row that was wrong for the instan
 | A restarted server could stay away for a long time | After `02e581f` made a server load its tables before it answers, five restarts on MinIO gave `This node is starting` for 12, 9, 10, 27 and 36 s, on a machine with a load of about 130. On an idle folder store it was 1.5 s. The check trims the log every 20 slots, not 500, and that can outrun a cold reader. | `520c68c` caps the wait at 30 s. The cause was inferred, not isolated. |
 | A stalled put shortened the retention and a part's life | At `1f1bc79`, once in 59 faults, a part got `expired` 10.7 s after its upload began, with `request_seconds` at 12. The store had been silent for 3 s. The batch that replaced the part's instant was dated before its put hung, and the 12 s ran from that date. Holding one put for 5 s repeated it at the first try, and showed that instants expired early too. The judge had missed that, as it counted from when the next commit was sent. | `057445f` counts from when the next instant became durable, and the held put no longer shows either. The judge now counts from the last read that found the instant to be the latest. |
 | A stopping worker logs a bug | At `2a92afc`, once: `Unexpected failure`, `Connection pool shut down`, from a put 0.2 s after the worker began to stop. No client saw it. | A task that fails after its worker has stopped counts as `unavailable`. |
+| Settling by key range did not keep up | At `5bfc5dde`, with seed 336997, no round ended in 170 s of faults, and reads beyond `tail_heap_keys` got 503 until 17 s after the last. We first blamed takeovers, which lose a round that takes the whole backlog. But with none, only one round ended in 60 s: a worker had 30 threads waiting for the limit on requests, which was lifted only at a much longer tail. | `8bbef411` begins each term with a small round, and `1b08900d` lifts the limit at half of `tail_heap_keys`. With no takeover the tail's peak fell from 9,049 keys to 1,007. Faults with no calm between them still stop settling, for over a minute with that seed. |
+| A followed table called intact snapshots `expired` | At `ab993c14`, all nodes were down for 4 s while the source expired its old snapshots and made seven more. The table went straight to the last, and reads of two of the others failed. | `41547dec` resumes at the oldest snapshot that the source still has. |
 | A locked step can take over a second | `lock_ms` reached 4.6 s in a run that held back store calls, and 1.6 s on two overloaded cores. | Stated as a limit of the promise. |
 
 ## False alarms
@@ -31,6 +33,9 @@ is still a violation otherwise.
 
 The first two runs with `--lull` failed on three lookups that got no reply. The clients had reused connections that were idle for 130 s, and
 servers close those after 120. The clients now hang up before the lull (`d4683a7`), and the judge is unchanged.
+
+Once errors of plans were judged, three plans that got 500 from a starting server were blamed. That status is meant for clients that might
+delete their files after a 503. The check now asks as Iceberg Java 1.11, which gets 503, so any 500 is still a violation.
 
 ## Failover at peak load
 
