@@ -51,13 +51,18 @@ These were argued and not measured against each other.
 ## Wrong guesses
 
 **"Rounds are short now, so takeovers no longer matter."** The first failover check on this design failed, with 64 to 98 million keys unsettled and lookups turned away. The history check failed
-the same way on tiny tables. No answer was wrong. There were four causes, and each fed the others.
+the same way on tiny tables. No answer was wrong. We found four causes, and each fed the others.
 
 1. Workers' parts of large lookups shared a lane and a request limit with settling. They now have their own.
-2. A round took the whole backlog, was lost at the next takeover, and the next try was longer. A round through the index now takes at most 2.5 million keys. A term's first takes at most a quarter of a task, and each success doubles that.
-3. The limit that protects commits was lifted only at 60 million keys, which a small heap never reaches before it refuses reads. It is now lifted at three rounds, or half the tail's memory.
+2. A round took the whole backlog, was lost at the next takeover, and the next try was longer. A round through the index now takes at most 5 million keys. A term's first takes at most half a task, and each success doubles that.
+3. The limit that protects commits was lifted only at 60 million keys, which a small heap never reaches before it refuses reads. It is now lifted at one longest round, or half the tail's memory.
    With this and the small first round, the history check's longest tail went from 9,049 keys to 1,007. We did not measure the two apart.
 4. A table of 20 million rows was thought too small for a key index, but at tenfold ingest it read all its keys again and again. Unsettled keys now count towards the threshold, at 12 rows each.
+
+**"That was all."** The second failover run, on `1b08900d`, had 222 million keys unsettled after 460 s of faults. Timing each step of a round on one busy machine showed why: a small table had one range,
+so one worker did all the probing, 7 to 18 s for 2.5 million keys, while the others idled. Each of up to 141 small runs was also searched once for every key. In `1b1e8bdd` a backlog adds ranges, a run with
+many probes for each page is merged with them in one pass, and workers do not stand still while settling is behind. A sequencer also keeps its table when one upload store of several is slow and passes the probe: it had
+given it up 32 times in that run. Together these left 164 million after 440 s. **The check still fails**: see [failover at peak load](failover-at-peak-load.md#with-settling-by-key).
 
 **"A file's settled instant only rises."** A file that had been unreadable lowered the table's figure, and a loop that waited for it never ended. The simulation hung on it.
 
