@@ -62,8 +62,9 @@ final class IndexShare {
 
     List<SettleRange.ProbedRun> in(HashRange range, boolean withAllFiles) {
         return runs.stream()
-// A repair leaves no shard if all the rows have died.
-.filter(wanted -> !wanted.run().shards().isEmpty()) .map(wanted -> {
+                // A repair leaves no shard if all the rows have died.
+                .filter(wanted -> !wanted.run().shards().isEmpty())
+                .map(wanted -> {
                     Slice name = wanted.run().shards().getFirst().slice();
                     RunFiles files = wanted.files() == null && withAllFiles
                             ? largeFiles.computeIfAbsent(name, _ -> filesOf(wanted.run()))

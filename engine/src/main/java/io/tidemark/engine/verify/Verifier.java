@@ -1,5 +1,6 @@
 package io.tidemark.engine.verify;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeaths;
@@ -51,9 +52,13 @@ public final class Verifier {
     }
 
     public Verification verify() {
+        boolean onKey = view.state().schema().isKey(index.spec().columns());
+        if (onKey) {
+            requireEntriesOfFirstImport();
+        }
         readData();
         compare(ids);
-        long duplicateKeys = view.state().schema().isKey(index.spec().columns()) ? countDuplicates() : 0;
+        long duplicateKeys = onKey ? countDuplicates() : 0;
         return new Verification(
                 missing + extra == 0, view.instant(), liveRows.get(), missing, extra, duplicateKeys, problems);
     }
@@ -136,6 +141,18 @@ public final class Verifier {
                 survey -> survey.take(view.readers(), roster),
                 (_, ofRange) -> found.addAll(ofRange, 0));
         return found;
+    }
+
+    /** Duplicates are found through entries. Only a first import has any, and their number never rises. */
+    private void requireEntriesOfFirstImport() {
+        boolean noneAtAll = index.duplicateKeys() instanceof Long counted && counted == 0;
+        if (!noneAtAll
+                && files.stream()
+                        .anyMatch(file ->
+                                !file.upserted() && index.coverage().debt().contains(file.id()))) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Some imported files are still being indexed, so their duplicate keys cannot be counted yet. Repeat the request.");
+        }
     }
 
     private long countDuplicates() {
