@@ -26,3 +26,10 @@ lock needed the same.
   keys gave colliding pairs in seconds, and every run now writes them.
 - We expected the lowered boundary to need a scripted test, since it takes a paused cleaner and a paused writer at once.
   One pause of the sequencer gives both, because it is its own log's cleaner.
+
+## 100,000 seeds on settling by key
+
+On `1b1e8bdd`, eight seeds failed in two ways. Runs of 2,000 seeds had found neither.
+
+- **Seed 29811 and four more:** a repair left a run with no shard, and settling threw on it in every round. It now passes over such a run.
+- **Seed 61763 and two more:** `verify` counted too few duplicate keys, because a damaged run had turned imported files into debt, and duplicates are found through entries. It now refuses until they are indexed.

@@ -121,3 +121,28 @@ Takeovers and restarts are as before. Fewer of these tiny builds finished, perha
   second while upkeep's pace was over 7,000. Those MinIOs were 60% busy already, so we did not loosen it.
 - A round of settling reads the whole key column for at most 30 million keys, which is 50 s of peak ingest. So upkeep's cost grows with the table
   until the [record-key index](settling.md) takes over. Larger rounds would need to know the workers' memory.
+
+## With settling by key
+
+The sections above are of 0.1.0. These runs used seed 12 and 20 million rows on 19 machines: a log, six upload and four data MinIOs of 2 cores, three servers of 8, four workers of 4, and a client of 8.
+A second set of machines ran each with one upload store ten times slower. All failed, and all but the last were stopped before their end. [Settling by key](settling-by-key.md#wrong-guesses) has the fixes between them.
+
+| Code | Unsettled keys | With the slow store |
+| --- | --- | --- |
+| `d916ea51` | 64 to 98 million in the two runs, and lookups turned away | The same |
+| `1b08900d` | 222 million after 460 s | Not looked at |
+| `1b1e8bdd`, but for a detail of when a sequencer gives up | 164 million after 440 s | 166 million, and 1,225 failed lookups |
+
+In the last run commits paused for 1.2 to 3.5 s, over 3 s in three of 24 faults. Lookups on other servers paused for over 1 s in ten, and for up to 22 s. Key lookups took 2.4 s at the median, and postcode
+lookups 22 s. Of 100,186 lookups 54 failed, most because their instant expired while they ran. 0.1.0 had 2.2 s and 11 s, on other machines.
+
+**Seen:** the servers' load was 8 to 15 on 8 cores, while in the second run the workers were mostly waiting for stores. A restarted server was reading the whole tail from the upload stores, which settling reads too.
+So a long tail makes restarts dear, and restarts keep it long.
+
+**Not tried, in the order we would try them:**
+
+1. Deal the next round while this one probes. The three steps of a round run one after another, and a takeover loses all of them.
+2. Let a successor adopt a round's dealt keys, or let rounds of different ranges be recorded apart.
+3. Give a restarted server the tail's hashes from a peer in bulk. Packs did that job in 0.1.0, and were deleted on the guess that the tail would stay short.
+
+We have no figure for tenfold ingest with no faults on separate machines. In the one attempt the client was overloaded, and wrote only 170,000 keys a second.
