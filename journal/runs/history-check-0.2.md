@@ -22,3 +22,5 @@ frozen, or cut off from its peers, the store or both, for 1 to 12 s. Killed ones
 - One locked step took 1.98 s, around the time that a node was cut off from the store. No other took a second.
 - A worker copies only shards of over 512 KiB, which the usual settings never make. In an earlier run with `COPIES`, a histogram of a worker's heap showed such a copy. With `task_rows=131072` we saw none.
   The check itself does not report whether copies were used, and never damages one. `HashProbeTest` does.
+
+After two later fixes that the simulation prompted, the history check passed once more on `6b5895ae`: seed 4242, MinIO, one machine, 22 faults and 2,554 commits.
