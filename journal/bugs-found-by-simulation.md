@@ -33,3 +33,6 @@ On `1b1e8bdd`, eight seeds failed in two ways. Runs of 2,000 seeds had found nei
 
 - **Seed 29811 and four more:** a repair left a run with no shard, and settling threw on it in every round. It now passes over such a run.
 - **Seed 61763 and two more:** `verify` counted too few duplicate keys, because a damaged run had turned imported files into debt, and duplicates are found through entries. It now refuses until they are indexed.
+
+On `6b5895ae`, 99,996 seeds passed. In the other four the auditor itself met that new refusal, and three of them reported it as a second history, because the error stopped the oracle in the middle of a slot.
+The auditor now accepts the refusal, and only while an imported file is debt. Those four seeds then passed.

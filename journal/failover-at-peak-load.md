@@ -134,7 +134,7 @@ A second set of machines ran each with one upload store ten times slower. All fa
 | `1b1e8bdd`, but for a detail of when a sequencer gives up | 164 million after 440 s | 166 million, and 1,225 failed lookups |
 
 In the last run commits paused for 1.2 to 3.5 s, over 3 s in three of 24 faults. Single writers waited for up to 25 s. Lookups on other servers paused for over 1 s in ten, and for up to 22 s. Key lookups took 2.4 s at the median, and postcode
-lookups 22 s. Of 100,186 lookups 54 failed, most because their instant expired while they ran. 0.1.0 had 2.2 s and 11 s, on other machines.
+lookups 22 s. Of 100,186 lookups 54 failed, most because their instant expired while they ran. The benchmark's last check of answers was itself turned away, with 281 million keys unsettled. 0.1.0 had 2.2 s and 11 s, on other machines.
 
 **Seen:** the servers' load was 8 to 15 on 8 cores, while in the second run the workers were mostly waiting for stores. A restarted server was reading the whole tail from the upload stores, which settling reads too.
 So a long tail makes restarts dear, and restarts keep it long.

@@ -37,6 +37,8 @@ The last wins because most unconfirmed rows are never asked about until their fi
 reads their keys anyway. Only a count pays extra: 30 data reads for 7,400 rows, against 7 when every hit was fetched. The digest is SHA-256 cut to 128 bits, since keys are users' text and
 a fast hash can be made to collide. It is the one place where an answer rests on a hash.
 
+The table on the performance page predates `1b1e8bdd`, which changes how a backlog is worked off.
+
 ## Smaller choices
 
 These were argued and not measured against each other.

@@ -1,12 +1,11 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
-
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
@@ -127,10 +126,19 @@ final class Auditor implements TableSource {
 
     private void verify(Index index, long at) {
         lookUp(index, at);
-        try { ifUsable(index, () -> Oracle.checkVerification(model, index.name(), reader.verify(index.name(), at))); }
-catch (TidemarkException e) {
-boolean importIsDebt = state.filesAt(at).anyMatch(file -> !file.upserted() && index.coverage().debt().contains(file.id()));
-if (e.code() != ErrorCode.UNAVAILABLE || !importIsDebt || !state.schema().isKey(index.spec().columns())) { throw e; } } }
+        try {
+            ifUsable(index, () -> Oracle.checkVerification(model, index.name(), reader.verify(index.name(), at)));
+        } catch (TidemarkException e) {
+            boolean importIsDebt = state.filesAt(at)
+                    .anyMatch(
+                            file -> !file.upserted() && index.coverage().debt().contains(file.id()));
+            if (e.code() != ErrorCode.UNAVAILABLE
+                    || !importIsDebt
+                    || !state.schema().isKey(index.spec().columns())) {
+                throw e;
+            }
+        }
+    }
 
     private void ifUsable(Index index, Runnable check) {
         try {
