@@ -105,3 +105,6 @@ Counting the duplicate keys held a pin, and went on after its index was dropped.
 
 Both verifications then failed with `expired`. Each first waits for its instant to be settled, and the first round after a build probably took the 150 s after which they failed, with a retention of 60 s. The stores' traffic shows that neither had begun to read the columns.
 A verification of the latest instant now moves on to a later one.
+
+A second try, on the code from before that change, failed with `expired` too, for another cause. Its reads made one store slow, and all three servers gave the table up in turn within ten seconds, each finding that the store worked for another.
+A takeover ends a read's pin, so cleanup probably took what the verifications needed, after their instant had expired. Neither is mended: servers should not trade a table over a store that is busy for all, and a verification should outlive a takeover.
