@@ -60,19 +60,6 @@ public final class Fanout {
         return store.distance().usefulParallelism() >= COLD_PARALLELISM;
     }
 
-    /** For work that only saves time. Nobody waits for it, or hears of its failure. */
-    public void startIfFree(Runnable work) {
-        if (ofFewSteps.borrow(1) == 1) {
-            scheduler.start(() -> {
-                try {
-                    work.run();
-                } finally {
-                    ofFewSteps.giveBack(1);
-                }
-            });
-        }
-    }
-
     private final class Helpers {
         private int busy;
 
