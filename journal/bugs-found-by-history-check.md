@@ -94,7 +94,7 @@ One postcode in a hundred is so long that its writer sorts the part's entries, s
 | A writer for each server | Upserts, deletes, commits of several parts, and registered files. It holds parts back for up to 25 s, races a commit through two servers, and repeats unknown commits, also with new uploads. It sends old ids with other rows, and old parts under new ids. |
 | A Java writer | The same, through the Java client, whose parts go straight to the store. `bin/check-history java-writer` runs it behind the API's routes, so its calls are recorded as a server's are. `commits_by_java` counts them. |
 | Two readers for each server | Scans and every kind of lookup, at the latest instant, at old ones, by `at_time` and around the horizon; as JSON, JSON Lines, counts, addresses, and pages from several servers. Some lookups are repeated on another server, for one column. They also read the timeline, on which all servers must agree. |
-| A builder | Builds both layouts, waits for them with and without `wait_ms`, throttles them and raises the limit step by step, aborts, verifies and drops them, and uses their names again for other columns. For half of them it sends [`Tidemark-Seen`](http.md#repeating-a-request). |
+| A builder | Builds both layouts, waits for them with and without `wait_ms`, throttles them and raises the limit step by step, aborts, verifies and drops them, and uses their names again for other columns. For half of them it sends [`Tidemark-Seen`](../docs/http.md#repeating-a-request). |
 | A second builder, on one table | Creates an index and drops it at once, so that a delayed copy of either request lands too late |
 | A janitor | Adds the columns. Compacts, cleans and purges, beside the background rounds. |
 | A recycler | Makes, fills, widens, reads and drops a further table under one name, and checks at the end that it stayed away |

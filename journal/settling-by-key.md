@@ -64,7 +64,7 @@ the same way on tiny tables. No answer was wrong. We found four causes, and each
 **"That was all."** The second failover run, on `1b08900d`, had 222 million keys unsettled after 460 s of faults. Timing each step of a round on one busy machine showed why: a small table had one range,
 so one worker did all the probing, 7 to 18 s for 2.5 million keys, while the others idled. Each of up to 141 small runs was also searched once for every key. In `1b1e8bdd` a backlog adds ranges, a run with
 many probes for each page is merged with them in one pass, and workers do not stand still while settling is behind. A sequencer also keeps its table when one upload store of several is slow and passes the probe: it had
-given it up 32 times in that run. Together these left 164 million after 440 s. **The check still fails**: see [failover at peak load](failover-at-peak-load.md#with-settling-by-key).
+given it up 32 times in that run. Together these left 164 million after 440 s. None of the four was measured by itself. **The check still fails**: see [failover at peak load](failover-at-peak-load.md#with-settling-by-key).
 
 **"A file's settled instant only rises."** A file that had been unreadable lowered the table's figure, and a loop that waited for it never ended. The simulation hung on it.
 
