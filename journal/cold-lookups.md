@@ -47,7 +47,7 @@ the cache again. Lookups still wait for seconds while the caches fill: nothing m
 
 ## Servers that stayed slow
 
-On fresh machines an overloaded server had 3,300 runnable threads, which left its compiler next to no CPU, so its code stayed interpreted and it stayed overloaded. `Turns` lets two lookups for each
+On fresh machines an overloaded server had 3,300 runnable threads, which left its compiler next to no CPU, so its code stayed interpreted and it stayed overloaded. `CpuPermits` lets two lookups for each
 core compute at once. A bound on requests would not do, because lookups mostly wait for the store. On MinIO, with the head start and hedging of the same change, the p99 of the first 20 s fell
 from 1.9, 2.1 and 18 s (`cd2cde9`) to 0.8, 0.8 and 0.9 s (`a615629`). One later start, at `02a2c38`, still took 15 s.
 

@@ -30,7 +30,7 @@ The first version watched only an upload's finish. A full folder fails in the wr
 
 Reads, writes and log puts are judged apart, since quick reads would hide a full disk, and quick uploads a slow log. With two
 servers in one process, the table moved and the stuck commit ended within 4.5 s when the sequencer was cut from an upload store, and
-4.7 s when its log puts took 4 s (`FitnessTest`, one run each, set-up included).
+4.7 s when its log puts took 4 s (`StepDownPolicyTest`, one run each, set-up included).
 
 `/health` stays at 200 for a store that can be passed over and fails everyone alike. A 503 there would take every server out of
 the balancer, and so stop the commits that passing over had saved.

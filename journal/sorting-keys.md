@@ -37,7 +37,7 @@ that the process touched for the first time, probably since the host backs a vir
 allocation as nearly free. A task allocated 270 MB to sort in and 21 bytes a row to read into, and the collector walked those
 through the whole heap.
 
-Sorters and bulk buffers are now kept between tasks (`Spares`, `Buffers`), behind soft references so that they can't cause an
+Sorters and bulk buffers are now kept between tasks (`ObjectPool`, `Buffers`), behind soft references so that they can't cause an
 out-of-memory error. With so little garbage a nursery of 64 MiB a slot is enough. Pre-touching the heap seemed to help the first
 build too (6.4 s against 7.5 s for 300 million ids on 8 cores, one run each, with other nursery sizes), but it makes every start slow
 and every idle worker large, so it is not the default.

@@ -298,7 +298,7 @@ class CommandsTest {
 
     @Test
     void theLaunchersRehearsalRunsToItsEnd() throws IOException {
-        assertThat(Rehearsal.run(folder.resolve("rehearsal"))).isZero();
+        assertThat(TrainingRun.run(folder.resolve("rehearsal"))).isZero();
     }
 
     @Test

@@ -190,7 +190,7 @@ class RepairTest {
     }
 
     @Test
-    void aFileThatComesBackIsSettledLateAndLosesNoDeath() throws IOException {
+    void aFileThatComesBackIsSettledLateAndLosesNoDelete() throws IOException {
         startWithLargeFilesKept();
         Path file = imported(100);
         Path away = Files.move(file, folder.resolve("away"));

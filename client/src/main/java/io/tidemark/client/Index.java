@@ -73,7 +73,7 @@ public final class Index {
     }
 
     public void drop() {
-        Repeats.drop(() -> table.alter(Call.delete(path)));
+        RetryConflicts.drop(() -> table.alter(Call.delete(path)));
     }
 
     /** Compares the index with a scan at the latest instant, while writers go on. */

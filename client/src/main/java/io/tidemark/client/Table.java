@@ -112,7 +112,7 @@ public final class Table {
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
         Index index = index(definition.name());
-        Repeats.create(() -> alter(Call.post(path + "/indexes", definition.json())), () -> {
+        RetryConflicts.create(() -> alter(Call.post(path + "/indexes", definition.json())), () -> {
             IndexStatus found = index.status();
             return found.columns().equals(definition.columns())
                     && (definition.layout() == null || definition.layout() == found.layout());
@@ -179,12 +179,12 @@ public final class Table {
 
     /** Removes the table and its own files. Imported files stay. */
     public void drop() {
-        Repeats.drop(() -> alter(Call.delete(path)));
+        RetryConflicts.drop(() -> alter(Call.delete(path)));
     }
 
     /** Sends a call that changes the table other than by a commit. */
     JsonNode alter(Call call) {
-        return servers.json(call.seeing(new Sighting(this)));
+        return servers.json(call.seeing(new LastSeen(this)));
     }
 
     TableSpec spec() {

@@ -116,7 +116,7 @@ public final class TidemarkClient implements AutoCloseable {
             body.put("erase_seconds", erasure.toSeconds());
         }
         Table table = table(name);
-        Repeats.create(() -> post("/v1/tables", body), () -> {
+        RetryConflicts.create(() -> post("/v1/tables", body), () -> {
             TableInfo found = table.info();
             Schema wanted = Schemas.create(columns, key);
             return found.key().equals(key)
@@ -142,7 +142,7 @@ public final class TidemarkClient implements AutoCloseable {
             body.put("retain_seconds", retention.toSeconds());
         }
         Table table = table(name);
-        Repeats.create(() -> post("/v1/follows", body), () -> {
+        RetryConflicts.create(() -> post("/v1/follows", body), () -> {
             TableInfo.Follows found = table.info().follows();
             return found != null
                     && found.catalog().equals(catalog)

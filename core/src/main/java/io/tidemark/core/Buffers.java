@@ -1,11 +1,11 @@
 package io.tidemark.core;
 
-/** The process's {@link Spares} of byte arrays for bulk reads and writes. Giving one back is optional. */
+/** The process's {@link ObjectPool} of byte arrays for bulk reads and writes. Giving one back is optional. */
 public final class Buffers {
     private static final int SMALLEST_KEPT = 64 << 10;
     private static final int LARGEST_KEPT = 32 << 20;
     private static final int SIZES_PER_DOUBLING = 4;
-    private static final Spares<Integer, byte[]> SPARES = new Spares<>();
+    private static final ObjectPool<Integer, byte[]> SPARES = new ObjectPool<>();
 
     private Buffers() {}
 

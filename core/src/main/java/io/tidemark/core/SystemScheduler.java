@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int IDLE_THREAD_SECONDS = 15;
 
-    private final Turns turns = new Turns(2 * Runtime.getRuntime().availableProcessors());
+    private final CpuPermits turns = new CpuPermits(2 * Runtime.getRuntime().availableProcessors());
     private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();

@@ -19,8 +19,8 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.metrics.NodeMetrics;
-import io.tidemark.node.roster.Card;
-import io.tidemark.node.roster.Greetings;
+import io.tidemark.node.roster.Heartbeats;
+import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ImportPolicy;
@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         Settings settings = scheduler.await(parsing);
         HttpTransport transport = scheduler.await(connecting);
-        Card card = options.levels.card(scheduler, name, options.role.serves() ? url : "");
+        NodeHeader card = options.levels.card(scheduler, name, options.role.serves() ? url : "");
         transport.introduceAs(card.toHeader());
 
         StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
             CompletableFuture<?> loading = scheduler.start(server::openTables);
             metrics.watch(server, url);
             metrics.watch(roster);
-            Greetings greetings = new Greetings(roster, transport, scheduler, server::serverUrls);
+            Heartbeats greetings = new Heartbeats(roster, transport, scheduler, server::serverUrls);
             stops.push(greetings::close);
             routes.addAll(greetings.listeningOn(BoundedReads.among(
                     new ServerApi(context, server, transport, cluster.config(), imports, spool, roster).routes(),

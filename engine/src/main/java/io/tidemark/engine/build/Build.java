@@ -23,13 +23,13 @@ final class Build {
     private final Term term;
     private final IndexSpec index;
     private final FinalCheck finalCheck;
-    private final Setbacks setbacks;
+    private final BuildFailures setbacks;
 
     Build(Term term, IndexSpec index, Closing closing) {
         this.term = term;
         this.index = index;
         this.finalCheck = new FinalCheck(term, index, closing);
-        this.setbacks = new Setbacks(term, index);
+        this.setbacks = new BuildFailures(term, index);
     }
 
     /** One attempt, from the durable progress. */

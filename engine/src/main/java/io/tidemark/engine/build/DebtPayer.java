@@ -3,7 +3,7 @@ package io.tidemark.engine.build;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
-import io.tidemark.engine.job.SetAside;
+import io.tidemark.engine.job.Quarantine;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
@@ -24,7 +24,7 @@ public final class DebtPayer {
     private final TaskGroup quick = new TaskGroup(Lane.QUICK);
     private final TaskGroup large;
     // One unreadable file must not keep the others of its task in debt.
-    private final SetAside unreadable;
+    private final Quarantine unreadable;
 
     public DebtPayer(Term term, IndexSpec index) {
         this(term, index, new TaskGroup(Lane.UPKEEP));
@@ -35,7 +35,7 @@ public final class DebtPayer {
         this.large = large;
         this.term = term;
         this.index = index;
-        this.unreadable = new SetAside(term.scheduler());
+        this.unreadable = new Quarantine(term.scheduler());
     }
 
     public void payInBackground() {

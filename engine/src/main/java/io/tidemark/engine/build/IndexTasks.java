@@ -52,7 +52,7 @@ public final class IndexTasks {
             IndexSpec index,
             RangeMerge range,
             List<String> keepers,
-            List<Enclosure> enclosures) {
+            List<InlineBytes> enclosures) {
         return range.inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : job.run(new MergeRange(index.layout(), range, keepers, enclosures, job.output()), group)

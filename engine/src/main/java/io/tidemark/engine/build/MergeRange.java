@@ -18,7 +18,7 @@ import java.util.Map;
  * @param keepers for each input, the URL of a worker that may have it in memory, or the empty string; or none at all
  */
 public record MergeRange(
-        Layout layout, RangeMerge range, List<String> keepers, List<Enclosure> enclosures, Output output)
+        Layout layout, RangeMerge range, List<String> keepers, List<InlineBytes> enclosures, Output output)
         implements Task<Shards> {
     @Override
     public Shards run(NodeContext node) {
@@ -36,7 +36,7 @@ public record MergeRange(
                 .merge(
                         node,
                         byLocation,
-                        (store, prefetch) -> merge(node, Enclosure.before(store, enclosures), prefetch));
+                        (store, prefetch) -> merge(node, InlineBytes.before(store, enclosures), prefetch));
     }
 
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {

@@ -50,7 +50,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                 .boxed()
                 .toList();
         long rows = IndexTasks.coveredRows(pieces);
-        PieceKeepers keepers = new PieceKeepers(segment, term.board().workerUrls());
+        PieceHolders keepers = new PieceHolders(segment, term.board().workerUrls());
         RangeTasks tasks = Sizes.isLarge(rows, term.settings())
                 ? ofClippings(pieces, cuts.points(), wanted, keepers)
                 : ofWholePieces(pieces, cuts.points(), wanted, keepers);
@@ -67,7 +67,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         job.awaitAll(merging);
     }
 
-    private RangeTasks ofWholePieces(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceKeepers keepers) {
+    private RangeTasks ofWholePieces(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceHolders keepers) {
         List<RangeMerge> ranges = MergePlan.ranges(pieces, cuts);
         return (place, group) -> {
             RangeMerge range = ranges.get(wanted.get(place));
@@ -76,7 +76,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
     }
 
     /** Clippings take a second or two, so they are not recorded, and a new sequencer has them made again. */
-    private RangeTasks ofClippings(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceKeepers keepers) {
+    private RangeTasks ofClippings(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceHolders keepers) {
         List<MergeSource> sources = MergePlan.sources(pieces);
         double bytes = sources.stream()
                 .mapToLong(source -> source.address().directoryLength())

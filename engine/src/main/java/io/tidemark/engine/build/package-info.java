@@ -9,6 +9,6 @@
  *   <li>{@code FinalCheck} makes the index ready at zero debt. If stragglers keep it above that, {@code Closing} holds them.
  * </ol>
  *
- * <p>{@code Setbacks} decides what happens when a step fails.
+ * <p>{@code BuildFailures} decides what happens when a step fails.
  */
 package io.tidemark.engine.build;

@@ -4,7 +4,7 @@ import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Shard;
-import io.tidemark.format.vector.DeathShard;
+import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -37,12 +37,12 @@ public final class Garbage {
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
-        Stream<Slice> deaths = state.tail().log().shards().stream().map(DeathShard::slice);
+        Stream<Slice> deletes = state.tail().log().shards().stream().map(DeleteLogShard::slice);
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(Garbage::shards).map(Shard::slice);
         return Stream.concat(
                 files.stream().map(file -> file.source().location()),
-                Stream.of(vectors, keys, deaths, entries).flatMap(slices -> slices.map(Slice::location)));
+                Stream.of(vectors, keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)));
     }
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */

@@ -6,7 +6,7 @@ import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.state.DeathRun;
+import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +36,7 @@ public record Unerased(NodeContext node, TableState state) {
     /** @param rows how many erased rows it is known to hold; it may hold more */
     public record Holder(String uri, Reason reason, long rows, String advice) {}
 
-    /** The files outside the store. Those with unsettled deaths are not known yet, which one entry says. */
+    /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
         return Stream.concat(Stream.concat(unsettled(), dataFiles(true)), released());
     }
@@ -97,7 +97,7 @@ public record Unerased(NodeContext node, TableState state) {
     private Stream<Holder> unsettled() {
         long keys = state.tail().keyCount()
                 + state.tail().log().runs().values().stream()
-                        .mapToLong(DeathRun::deaths)
+                        .mapToLong(DeleteLogRun::deletes)
                         .sum();
         return keys == 0
                 ? Stream.empty()

@@ -79,7 +79,7 @@ public final class TableJobs {
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         settling.start();
-        term.whenever("Merging the deaths of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
+        term.whenever("Merging the deletes of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
         lifetime.repeat(
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
@@ -111,7 +111,7 @@ public final class TableJobs {
         });
     }
 
-    /** Runs a step while these files' vectors have all their deaths, and the tail keeps every later commit. */
+    /** Runs a step while these files' vectors have all their deletes, and the tail keeps every later commit. */
     void whileFolded(List<Long> fileIds, Runnable step) {
         if (!fileIds.isEmpty()) {
             unreadable.forget();

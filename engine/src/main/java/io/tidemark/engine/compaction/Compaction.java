@@ -7,7 +7,7 @@ import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -18,7 +18,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -78,7 +78,7 @@ public final class Compaction {
         }
     }
 
-    /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deaths are carried over. */
+    /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deletes are carried over. */
     private Outcome swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
         List<Long> ids = inputs.stream().map(DataFile::id).toList();
         if (!job.snapshot().schema().keyed()) {
@@ -87,7 +87,7 @@ public final class Compaction {
         }
         try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
             TableState state = holding.snapshot();
-            DeathLog log = state.tail().log();
+            DeleteLog log = state.tail().log();
             List<DataFile> now =
                     ids.stream().map(state::file).filter(Objects::nonNull).toList();
             if (now.size() < ids.size() || now.stream().anyMatch(file -> log.settledThrough(file) < log.through())) {
@@ -96,11 +96,11 @@ public final class Compaction {
             VectorRef carried = written.data() == null
                     ? null
                     : job.await(job.run(
-                                    new CarryDeaths(
+                                    new CarryDeletes(
                                             state.schema().keyColumns(),
                                             inputs,
                                             now,
-                                            LoggedDeaths.of(log, now),
+                                            LoggedDeletes.of(log, now),
                                             job.output()),
                                     new TaskGroup(Lane.QUICK)))
                             .vector();

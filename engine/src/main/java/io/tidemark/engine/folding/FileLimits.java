@@ -4,11 +4,11 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 
 /**
- * Which deaths a merge keeps, for the retained files in id order.
+ * Which deletes a merge keeps, for the retained files in id order.
  *
- * @param after a file's vector has the deaths up to this instant
+ * @param after a file's vector has the deletes up to this instant
  * @param before the file left the table then
- * @param worthFolding so many deaths are worth reading the file's keys and writing its vector anew
+ * @param worthFolding so many deletes are worth reading the file's keys and writing its vector anew
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FileLimits(long[] ids, long[] after, long[] before, int[] worthFolding) {

@@ -8,14 +8,14 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.task.Lane;
-import io.tidemark.format.vector.DeathShard;
-import io.tidemark.timeline.change.DeathsMerged;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
-import io.tidemark.timeline.state.DeathRun;
+import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -27,18 +27,18 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Keeps the log of deaths short. Its newest runs are merged as they come. A review merges further, drops what is no longer
- * needed, and has the files with many deaths folded, so that a vector is written anew only for a good deal of news.
+ * Keeps the delete log short. Its newest runs are merged as they come. A review merges further, drops what is no longer
+ * needed, and has the files with many deletes folded, so that a vector is written anew only for a good deal of news.
  */
 public final class Folding {
     private static final int RUNS_PER_MERGE = 4;
     private static final int GROWTH_OF_NEW_RUNS = 2;
     private static final int GROWTH_OF_REVIEWED_RUNS = 4;
 
-    /** Erasure goes by vectors, so every death is folded early in its period. */
+    /** Erasure goes by vectors, so every delete is folded early in its period. */
     private static final int FOLDS_PER_ERASURE = 4;
 
-    /** So few deaths cost little to fold, and a quiet table then has no log. */
+    /** So few deletes cost little to fold, and a quiet table then has no log. */
     private static final int SHARE_OF_TASK_ROWS_ALWAYS_FOLDED = 1024;
 
     private final Term term;
@@ -66,23 +66,24 @@ public final class Folding {
                 return;
             }
             try (Job job = Job.pinned(term, Pin.Kind.INDEX, Term.PATIENCE)) {
-                Map<Long, DeathRun> runs = newRuns(job.snapshot());
+                Map<Long, DeleteLogRun> runs = newRuns(job.snapshot());
                 if (runs.size() > 1) {
-                    List<DeathShard> merged = new DeathMerge(term, job).of(DeathRun.shardsOf(runs.values()));
-                    job.await(job.record(new DeathsMerged(job.pin(), List.copyOf(runs.keySet()), false, merged)));
+                    List<DeleteLogShard> merged =
+                            new DeleteLogMerge(term, job).of(DeleteLogRun.shardsOf(runs.values()));
+                    job.await(job.record(new DeletesMerged(job.pin(), List.copyOf(runs.keySet()), false, merged)));
                 }
             }
         });
     }
 
-    /** One that somebody waits for folds every death. */
+    /** One that somebody waits for folds every delete. */
     public void review(Effort effort) {
         reviews.run(() -> {
             long oldEnough = term.scheduler().nowMillis()
                     - term.state().header().retention().eraseSeconds() * 1000 / FOLDS_PER_ERASURE;
-            Collection<DeathRun> runs = runsOf(term.state()).values();
+            Collection<DeleteLogRun> runs = runsOf(term.state()).values();
             boolean all = effort != Effort.BACKGROUND
-                    || runs.stream().mapToLong(DeathRun::deaths).sum()
+                    || runs.stream().mapToLong(DeleteLogRun::deletes).sum()
                             <= term.settings().taskRows() / SHARE_OF_TASK_ROWS_ALWAYS_FOLDED
                     || runs.stream().anyMatch(run -> run.sinceMillis() <= oldEnough);
             try {
@@ -103,34 +104,34 @@ public final class Folding {
         reviews.run(() -> fold(fileIds, Effort.REQUESTED));
     }
 
-    private static NavigableMap<Long, DeathRun> runsOf(TableState state) {
+    private static NavigableMap<Long, DeleteLogRun> runsOf(TableState state) {
         return state.tail().log().runs();
     }
 
-    private Map<Long, DeathRun> newRuns(TableState state) {
-        Map<Long, DeathRun> chosen = new TreeMap<>();
-        long deaths = 0;
+    private Map<Long, DeleteLogRun> newRuns(TableState state) {
+        Map<Long, DeleteLogRun> chosen = new TreeMap<>();
+        long deletes = 0;
         for (var run : runsOf(state).tailMap(inReview, false).descendingMap().entrySet()) {
             boolean alike =
-                    chosen.size() < RUNS_PER_MERGE - 1 || run.getValue().deaths() <= GROWTH_OF_NEW_RUNS * deaths;
+                    chosen.size() < RUNS_PER_MERGE - 1 || run.getValue().deletes() <= GROWTH_OF_NEW_RUNS * deletes;
             if (run.getValue().reviewed() || !alike) {
                 break;
             }
             chosen.put(run.getKey(), run.getValue());
-            deaths += run.getValue().deaths();
+            deletes += run.getValue().deletes();
         }
         return chosen;
     }
 
-    private static Map<Long, DeathRun> toReview(TableState state, long through, boolean all) {
-        Map<Long, DeathRun> chosen = new TreeMap<>();
-        long deaths = 0;
+    private static Map<Long, DeleteLogRun> toReview(TableState state, long through, boolean all) {
+        Map<Long, DeleteLogRun> chosen = new TreeMap<>();
+        long deletes = 0;
         for (var run : runsOf(state).headMap(through, true).descendingMap().entrySet()) {
-            if (!all && run.getValue().reviewed() && run.getValue().deaths() > GROWTH_OF_REVIEWED_RUNS * deaths) {
+            if (!all && run.getValue().reviewed() && run.getValue().deletes() > GROWTH_OF_REVIEWED_RUNS * deletes) {
                 break;
             }
             chosen.put(run.getKey(), run.getValue());
-            deaths += run.getValue().deaths();
+            deletes += run.getValue().deletes();
         }
         return chosen;
     }
@@ -141,9 +142,9 @@ public final class Folding {
             return List.of();
         }
         try (Job job = Job.pinned(term, Pin.Kind.INDEX, effort.patience())) {
-            Map<Long, DeathRun> runs = toReview(job.snapshot(), through, all);
-            MergeDeaths.Done done = new DeathMerge(term, job).review(DeathRun.shardsOf(runs.values()), all);
-            job.await(job.record(new DeathsMerged(job.pin(), List.copyOf(runs.keySet()), true, done.shards())));
+            Map<Long, DeleteLogRun> runs = toReview(job.snapshot(), through, all);
+            MergeDeletes.Done done = new DeleteLogMerge(term, job).review(DeleteLogRun.shardsOf(runs.values()), all);
+            job.await(job.record(new DeletesMerged(job.pin(), List.copyOf(runs.keySet()), true, done.shards())));
             return done.worthFolding();
         }
     }
@@ -155,7 +156,7 @@ public final class Folding {
         unreadable.passOver(() -> {
             try (Job job = Job.pinned(term, Pin.Kind.SETTLE, effort.patience())) {
                 TableState state = job.snapshot();
-                DeathLog log = state.tail().log();
+                DeleteLog log = state.tail().log();
                 List<DataFile> files = fileIds.stream()
                         .filter(state::retains)
                         .map(id -> Objects.requireNonNull(state.file(id)))
@@ -167,10 +168,10 @@ public final class Folding {
                 TaskGroup group = new TaskGroup(Lane.UPKEEP);
                 job.awaitAll(Groups.ofRows(files, term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
                         .map(some -> job.run(
-                                        new FoldDeaths(
+                                        new FoldDeletes(
                                                 state.schema().keyColumns(),
                                                 some,
-                                                LoggedDeaths.of(log, some),
+                                                LoggedDeletes.of(log, some),
                                                 job.output()),
                                         group)
                                 .thenCompose(vectors -> job.record(new VectorsGrown(

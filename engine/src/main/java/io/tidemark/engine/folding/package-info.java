@@ -1,2 +1,2 @@
-/** Keeping the log of deaths short: merging its runs, and folding its deaths into vectors. */
+/** Keeping the delete log short: merging its runs, and folding its deletes into vectors. */
 package io.tidemark.engine.folding;

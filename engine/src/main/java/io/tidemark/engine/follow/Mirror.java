@@ -47,7 +47,7 @@ final class Mirror {
 
     private @Nullable LiveFiles live;
 
-    /** How many instants other jobs may take while one task finds deaths. */
+    /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
     Mirror(Term term, Runnable beforeRecording) {
@@ -158,7 +158,7 @@ final class Mirror {
                     differences.get(i),
                     file -> Objects.requireNonNull(footers.get(file.key())));
         }
-        List<DeathSearch.Share> shares = new DeathSearch(term, head.layout(), round).divide(complete, indexedDeletes);
+        List<DeleteSearch.Share> shares = new DeleteSearch(term, head.layout(), round).divide(complete, indexedDeletes);
         if (shares.isEmpty()) {
             beforeRecording.run();
             record(round, null);
@@ -166,18 +166,18 @@ final class Mirror {
         }
         try (Job job = Job.pinned(term, Pin.Kind.FOLLOW, Duration.ZERO)) {
             long firstInstant = Math.ceilDiv(job.pin() + lead * shares.size(), FIRST_LEAD) * FIRST_LEAD;
-            List<FindDeaths> tasks = shares.stream()
-                    .map(share -> new FindDeaths(
+            List<FindDeletes> tasks = shares.stream()
+                    .map(share -> new FindDeletes(
                             head.layout(), share.deletions(), share.targets(), complete, firstInstant, job.output()))
                     .toList();
             Map<Long, VectorRef> vectors = new TreeMap<>();
-            for (FindDeaths.Deaths deaths : workers.runAll(tasks, small(shares))) {
-                if (!complete && !deaths.revived().isEmpty()) {
+            for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares))) {
+                if (!complete && !deletes.revived().isEmpty()) {
                     return false;
                 }
                 Map<Long, Long> renewed = new HashMap<>();
-                deaths.revived().forEach(id -> renewed.put(id, round.renew(id)));
-                deaths.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
+                deletes.revived().forEach(id -> renewed.put(id, round.renew(id)));
+                deletes.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
             }
             beforeRecording.run();
             if (term.state().instant() >= firstInstant) {
@@ -188,11 +188,11 @@ final class Mirror {
         }
     }
 
-    private boolean small(List<DeathSearch.Share> shares) {
-        DeathSearch.Share first = shares.getFirst();
+    private boolean small(List<DeleteSearch.Share> shares) {
+        DeleteSearch.Share first = shares.getFirst();
         long most = 2 * term.settings().smallRunRows();
         return shares.size() == 1
-                && first.targets().stream().mapToLong(DeathSearch::rowsToRead).sum() <= most
+                && first.targets().stream().mapToLong(DeleteSearch::rowsToRead).sum() <= most
                 && first.deletions().stream()
                                 .mapToLong(deletion -> deletion.file().rows())
                                 .sum()

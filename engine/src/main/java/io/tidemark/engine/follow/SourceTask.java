@@ -15,7 +15,7 @@ import io.tidemark.engine.task.Task;
     @JsonSubTypes.Type(InspectFiles.class),
     @JsonSubTypes.Type(ListTargets.class),
     @JsonSubTypes.Type(ReadDeletedKeys.class),
-    @JsonSubTypes.Type(FindDeaths.class)
+    @JsonSubTypes.Type(FindDeletes.class)
 })
 public interface SourceTask<R> extends Task<R> {
     /** See {@link SourceHead#layout}. */

@@ -1,7 +1,7 @@
 package io.tidemark.engine.index;
 
 import io.tidemark.core.FifoMap;
-import io.tidemark.engine.build.Enclosure;
+import io.tidemark.engine.build.InlineBytes;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
@@ -27,11 +27,11 @@ public final class KeptEntries {
     }
 
     /** Gives up those that the merge reads. */
-    synchronized List<Enclosure> take(RangeMerge merge) {
-        List<Enclosure> taken = new ArrayList<>();
+    synchronized List<InlineBytes> take(RangeMerge merge) {
+        List<InlineBytes> taken = new ArrayList<>();
         merge.inputs().stream().flatMap(input -> input.shards().stream()).forEach(shard -> {
             if (shards.remove(shard.slice()) instanceof byte[] bytes) {
-                taken.add(new Enclosure(shard.slice(), bytes));
+                taken.add(new InlineBytes(shard.slice(), bytes));
             }
         });
         return taken;

@@ -93,7 +93,7 @@ public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifet
      * @param pause the least time between two steps
      */
     public Signal.Watch whenever(String what, BooleanSupplier due, Duration pause, Runnable step) {
-        return changes().watch(new Chore(this, what, due, pause, step)::startIfDue);
+        return changes().watch(new RecurringJob(this, what, due, pause, step)::startIfDue);
     }
 
     public static TidemarkException ended() {

@@ -60,14 +60,14 @@ public final class FileCheck {
         offerToTail(position, bytes, start, end);
     }
 
-    void addLogged(int position, long death, KeyDigest killer) {
-        if (death <= file.foldedThrough() || death > instant) {
+    void addLogged(int position, long delete, KeyDigest killer) {
+        if (delete <= file.foldedThrough() || delete > instant) {
             return;
         }
         if (killer.equals(KeyDigest.NONE)) {
-            add(position, death);
-        } else if (!folded.kills(position, death)) {
-            doubts.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(new Doubt(death, killer));
+            add(position, delete);
+        } else if (!folded.kills(position, delete)) {
+            doubts.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(new Doubt(delete, killer));
         }
     }
 
@@ -127,8 +127,8 @@ public final class FileCheck {
         }
     }
 
-    private void add(int position, long death) {
-        found.add(position, death);
+    private void add(int position, long delete) {
+        found.add(position, delete);
         built = null;
     }
 

@@ -7,10 +7,10 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
-import io.tidemark.format.vector.DeathShard;
+import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathRun;
+import io.tidemark.timeline.state.DeleteLogRun;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * The one rule for which rows of a file are live at an instant. A row is dead if, by then, the file's vector has it, or the
- * log of deaths has it with no doubt or with the row's own key, or the tail writes its key again after it.
+ * delete log has it with no doubt or with the row's own key, or the tail writes its key again after it.
  */
 public final class Liveness {
     private static final int PARALLEL_FILES = 8;
@@ -38,16 +38,16 @@ public final class Liveness {
 
     private final Readers readers;
     private final List<Column> keyColumns;
-    private final LoggedDeaths log;
+    private final LoggedDeletes log;
     private final Unsettled tail;
     private final TailSearch search;
 
     /** For files that are settled through the log's instant. */
-    public Liveness(Readers readers, List<Column> keyColumns, LoggedDeaths log) {
+    public Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log) {
         this(readers, keyColumns, log, Unsettled.NONE);
     }
 
-    Liveness(Readers readers, List<Column> keyColumns, LoggedDeaths log, Unsettled tail) {
+    Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log, Unsettled tail) {
         this.readers = readers;
         this.keyColumns = keyColumns;
         this.log = log;
@@ -78,7 +78,7 @@ public final class Liveness {
 
     /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
     public List<FileCheck> check(List<DataFile> files, long[] addresses) {
-        return check(files, shards -> readers.deaths().of(shards, addresses));
+        return check(files, shards -> readers.deletes().of(shards, addresses));
     }
 
     /** Checks ascending positions of a settled file, and reads the keys of those in doubt. */
@@ -96,9 +96,9 @@ public final class Liveness {
         checks.forEach(FileCheck::keepConfirmed);
     }
 
-    /** All the deaths of files that are in id order. It reads the keys of rows in doubt, and all those of unsettled files. */
+    /** All the deletes of files that are in id order. It reads the keys of rows in doubt, and all those of unsettled files. */
     public List<DeletionVector> vectors(List<DataFile> files) {
-        List<FileCheck> checks = check(files, shards -> readers.deaths().in(shards, LoggedDeaths.addressesOf(files)));
+        List<FileCheck> checks = check(files, shards -> readers.deletes().in(shards, LoggedDeletes.addressesOf(files)));
         int done = 0;
         int hits = 0;
         for (List<DataFile> group : groups(files)) {
@@ -125,15 +125,15 @@ public final class Liveness {
         return Groups.packed(files, file -> (double) file.rows() / GROUP_ROWS);
     }
 
-    private List<FileCheck> check(List<DataFile> files, Function<List<DeathShard>, DigestRows> findDeaths) {
+    private List<FileCheck> check(List<DataFile> files, Function<List<DeleteLogShard>, DigestRows> findDeletes) {
         long foldedThrough =
                 files.stream().mapToLong(DataFile::foldedThrough).min().orElse(Long.MAX_VALUE);
-        List<DeathShard> shards = DeathRun.shardsOf(
+        List<DeleteLogShard> shards = DeleteLogRun.shardsOf(
                 log.runs().stream().filter(run -> run.through() > foldedThrough).toList());
         CompletableFuture<List<DeletionVector>> reading = shards.isEmpty() || readers.hasVectorsOf(files)
                 ? CompletableFuture.completedFuture(readers.vectorsOf(files))
                 : readers.scheduler().fork(() -> readers.vectorsOf(files));
-        DigestRows deaths = findDeaths.apply(shards);
+        DigestRows deletes = findDeletes.apply(shards);
         Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
         List<FileCheck> checks = files.stream()
                 .map(file -> new FileCheck(
@@ -144,9 +144,9 @@ public final class Liveness {
                         tail.settledThrough().applyAsLong(file)))
                 .toList();
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
-        for (int death = 0; death < deaths.size(); death++) {
-            checks.get(Arrays.binarySearch(ids, Address.fileId(deaths.key(death))))
-                    .addLogged(Address.position(deaths.key(death)), deaths.value(death), deaths.digest(death));
+        for (int delete = 0; delete < deletes.size(); delete++) {
+            checks.get(Arrays.binarySearch(ids, Address.fileId(deletes.key(delete))))
+                    .addLogged(Address.position(deletes.key(delete)), deletes.value(delete), deletes.digest(delete));
         }
         return checks;
     }

@@ -10,7 +10,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.KeySetReader;
-import io.tidemark.format.vector.DeathReader;
+import io.tidemark.format.vector.DeleteLogReader;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorReader;
 import io.tidemark.store.Slice;
@@ -27,7 +27,7 @@ public record Readers(
         ParquetFiles parquet,
         RunReader runs,
         VectorReader vectors,
-        DeathReader deaths,
+        DeleteLogReader deletes,
         KeySetReader keySets) {
 
     public static Readers of(NodeContext context) {
@@ -37,7 +37,7 @@ public record Readers(
                 context.parquet(),
                 new RunReader(context.store(), context.scheduler(), context.cache()),
                 new VectorReader(context.store(), context.cache()),
-                new DeathReader(context.store(), context.scheduler(), context.cache()),
+                new DeleteLogReader(context.store(), context.scheduler(), context.cache()),
                 new KeySetReader(context.store(), context.cache()));
     }
 

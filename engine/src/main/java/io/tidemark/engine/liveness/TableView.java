@@ -7,7 +7,7 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -75,7 +75,7 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
                 new Liveness(
                         readers,
                         state.schema().keyColumns(),
-                        new LoggedDeaths(List.copyOf(tail.log().runs().values()), instant),
+                        new LoggedDeletes(List.copyOf(tail.log().runs().values()), instant),
                         new Liveness.Unsettled(keys, lastWrite, settledThrough)));
     }
 
@@ -88,7 +88,7 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
 
     /** A view's tail has every commit after this instant. Only files that are behind need earlier ones. */
     public static long settledInstant(TableState state) {
-        DeathLog log = state.tail().log();
+        DeleteLog log = state.tail().log();
         return beforeFirstCommit(state, log.behind().isEmpty() ? 0 : log.floor());
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The first few fetches of one lookup, kept for when its {@link HeadStart} turns out to be on an old state. Files never
+ * The first few fetches of one lookup, kept for when its {@link SpeculativeLookup} turns out to be on an old state. Files never
  * change, so what was read holds for any state.
  */
 final class KeptFetches {

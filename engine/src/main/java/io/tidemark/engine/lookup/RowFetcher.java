@@ -91,7 +91,7 @@ final class RowFetcher {
         Supplier<List<FileCheck>> checking =
                 () -> view.liveness().check(files.stream().map(Candidates::file).toList(), addresses);
         Scheduler scheduler = view.readers().scheduler();
-        // One row is most likely live, so on a cold store it is fetched while its deaths are looked for.
+        // One row is most likely live, so on a cold store it is fetched while its deletes are looked for.
         boolean overlap = addresses.length == 1
                 && !plainColumns.isEmpty()
                 && view.fanout().cold();

@@ -46,7 +46,7 @@ public final class TableReader {
     private final TableSource source;
     private final Recovery recovery;
     private final TableViews views;
-    private final Warmth warmth;
+    private final CacheWarmer warmth;
     private final long smallRunRows;
     private final long mostTailKeys;
 
@@ -57,7 +57,7 @@ public final class TableReader {
         this.source = source;
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
-        this.warmth = new Warmth(readers);
+        this.warmth = new CacheWarmer(readers);
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
     }
@@ -117,7 +117,7 @@ public final class TableReader {
             TableState state = source.known();
             CompletableFuture<?> directories =
                     readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
-            readers.deaths().loadHeads(state.tail().log().shards());
+            readers.deletes().loadHeads(state.tail().log().shards());
             if (state.tail().keyCount() <= mostTailKeys) {
                 views.at(state, state.instant());
             }
@@ -170,7 +170,7 @@ public final class TableReader {
             String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
         warmth.noteLookup();
         KeptFetches fetches = new KeptFetches(readers);
-        return new HeadStart(
+        return new SpeculativeLookup(
                         source,
                         state -> answer(state, question(state, indexName, condition, files, options), options, fetches))
                 .answer(known -> question(known, indexName, condition, files, options)

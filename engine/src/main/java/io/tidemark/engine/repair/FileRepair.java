@@ -56,7 +56,7 @@ public record FileRepair(Term term) {
      * Accepts the files that are proven the same, and indexes afresh those that need no proof. Then it throws if any
      * are left.
      *
-     * @param whileSettled runs its second argument while the vectors of the files with these ids have all their deaths
+     * @param whileSettled runs its second argument while the vectors of the files with these ids have all their deletes
      */
     public void accept(boolean trusted, boolean digestAll, BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
@@ -69,7 +69,7 @@ public record FileRepair(Term term) {
                                 || (digestAll && Digests.lacksDigest(file)))
                 .toList();
         List<Examiner.Finding> left = new Examiner(term).accept(doubtful, List.of(), trusted, Effort.REQUESTED);
-        // Settling would turn the tail's keys into deaths by position, so files that can do without it go first.
+        // Settling would turn the tail's keys into deletes by position, so files that can do without it go first.
         if (!stillUnproven(left).isEmpty()) {
             whileSettled.accept(List.of(), () -> indexAfresh(left));
         }

@@ -6,12 +6,12 @@ import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.run.HashProbe;
-import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.format.vector.DeleteLogWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Looks sorted writes up in the runs of a record-key index, and logs a death in doubt for each row that has a write's hash. */
+/** Looks sorted writes up in the runs of a record-key index, and logs a delete in doubt for each row that has a write's hash. */
 final class IndexSearch {
     /** Probes mostly wait for the disk. */
     private static final int PARALLEL_STEPS = 8;
@@ -51,7 +51,7 @@ final class IndexSearch {
         }
     }
 
-    void find(List<SettleRange.ProbedRun> runs, List<RunFiles> files, DeathWriter deaths) {
+    void find(List<SettleRange.ProbedRun> runs, List<RunFiles> files, DeleteLogWriter deletes) {
         List<Step> steps = node
                 .scheduler()
                 .map(
@@ -63,8 +63,8 @@ final class IndexSearch {
                 .toList();
         for (List<Step> some : Groups.ofSize(steps, 32 * PARALLEL_STEPS)) {
             for (DigestRows found : node.scheduler().map(some, PARALLEL_STEPS, this::take)) {
-                for (int death = 0; death < found.size(); death++) {
-                    deaths.add(found.key(death), found.value(death), found.digest(death));
+                for (int delete = 0; delete < found.size(); delete++) {
+                    deletes.add(found.key(delete), found.value(delete), found.digest(delete));
                 }
             }
         }
@@ -116,7 +116,7 @@ final class IndexSearch {
             hits[number]++;
             for (int from = starts[number], to; address >= floors[number] && from < starts[number + 1]; from = to) {
                 to = writes.endOfDigest(from);
-                long instant = window.deathOf(address, writes, from, to);
+                long instant = window.deleteOf(address, writes, from, to);
                 if (instant > 0) {
                     found.add(address, instant, writes.digest(from));
                 }

@@ -4,7 +4,7 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -39,7 +39,7 @@ record RoundPlan(
 
     static RoundPlan of(TableState state, long mostKeys, Predicate<DataFile> readable) {
         Tail tail = state.tail();
-        DeathLog log = tail.log();
+        DeleteLog log = tail.log();
         long through = reach(state, mostKeys);
         Predicate<DataFile> unsettled =
                 file -> !tail.between(log.settledThrough(file), Math.min(through, file.removedAt() - 1))
@@ -81,12 +81,12 @@ record RoundPlan(
     }
 
     /** The window's keys, in consecutive groups of about this many. */
-    List<List<DealKeys.Stretch>> stretches(int keysPerTask, long partsPerTask) {
-        List<DealKeys.Stretch> all = new ArrayList<>();
+    List<List<ShuffleKeys.Stretch>> stretches(int keysPerTask, long partsPerTask) {
+        List<ShuffleKeys.Stretch> all = new ArrayList<>();
         for (int number = 0; number < keys.size(); number++) {
             KeysRef set = keys.get(number);
             for (int from = 0; from < set.count(); from += keysPerTask) {
-                all.add(new DealKeys.Stretch(
+                all.add(new ShuffleKeys.Stretch(
                         number, window.parts().get(number), set, from, Math.min(set.count(), from + keysPerTask)));
             }
         }

@@ -3,14 +3,14 @@ package io.tidemark.engine.settling;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.folding.DeathMerge;
+import io.tidemark.engine.folding.DeleteLogMerge;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.vector.DeathShard;
+import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -21,11 +21,11 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Has the workers find one round's deaths: deal, sift, probe and merge. */
-record RoundSteps(Term term, Job job, Keepers keepers, RoundPlan plan) {
+/** Has the workers find one round's deletes: deal, sift, probe and merge. */
+record RoundSteps(Term term, Job job, RangeOwners keepers, RoundPlan plan) {
     /** Null if the round had better begin again. */
     @Nullable
-    List<DeathShard> run() {
+    List<DeleteLogShard> run() {
         TableState state = job.snapshot();
 
         List<String> choice = keepers.choose(state);
@@ -33,15 +33,15 @@ record RoundSteps(Term term, Job job, Keepers keepers, RoundPlan plan) {
         while (plan.keyCount() / ranges > term.shuffleRows(plan.keyCount())) {
             ranges *= 2;
         }
-        List<DealKeys.Done> dealt = deal(ranges);
-        Dealt writes = Dealt.join(dealt.stream().map(DealKeys.Done::writes));
-        Dealt sifted = sift(writes, ranges);
+        List<ShuffleKeys.Done> dealt = deal(ranges);
+        ShuffledRows writes = ShuffledRows.join(dealt.stream().map(ShuffleKeys.Done::writes));
+        ShuffledRows sifted = sift(writes, ranges);
         if (sifted == null) {
             return null;
         }
-        List<DeathShard> pieces = new ArrayList<>(settleRanges(choice, ranges, writes, sifted));
-        dealt.forEach(done -> pieces.addAll(done.deaths()));
-        return pieces.size() <= 1 ? pieces : new DeathMerge(term, job).of(pieces);
+        List<DeleteLogShard> pieces = new ArrayList<>(settleRanges(choice, ranges, writes, sifted));
+        dealt.forEach(done -> pieces.addAll(done.deletes()));
+        return pieces.size() <= 1 ? pieces : new DeleteLogMerge(term, job).of(pieces);
     }
 
     /** With no index to probe, no worker is better than another. */
@@ -49,35 +49,37 @@ record RoundSteps(Term term, Job job, Keepers keepers, RoundPlan plan) {
         return plan.index() == null ? job.run(task, group) : keepers.run(job, task, group, keeper);
     }
 
-    private List<DealKeys.Done> deal(int ranges) {
+    private List<ShuffleKeys.Done> deal(int ranges) {
         TaskGroup group = new TaskGroup(Lane.QUICK);
         int keysPerTask = Math.ceilDiv(term.shuffleRows(plan.keyCount()), 2);
         return job.awaitAll(plan.stretches(keysPerTask, term.settings().packParts()).stream()
-                .map(stretches -> job.run(new DealKeys(stretches, ranges, job.output()), group))
+                .map(stretches -> job.run(new ShuffleKeys(stretches, ranges, job.output()), group))
                 .toList());
     }
 
-    private @Nullable Dealt sift(Dealt writes, int ranges) {
+    private @Nullable ShuffledRows sift(ShuffledRows writes, int ranges) {
         long rows = plan.sifted().stream().mapToLong(DataFile::rows).sum();
         TaskGroup group = new TaskGroup(rows <= term.settings().taskRows() ? Lane.QUICK : Lane.UPKEEP);
         List<Column> keyColumns = job.snapshot().schema().keyColumns();
-        List<CompletableFuture<Dealt>> tasks =
+        List<CompletableFuture<ShuffledRows>> tasks =
                 Groups.ofRows(plan.sifted(), 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
                         .map(files -> job.run(
-                                new SiftFiles(keyColumns, files, writes, plan.keyCount(), ranges, job.output()), group))
+                                new ScanUnindexedKeys(keyColumns, files, writes, plan.keyCount(), ranges, job.output()),
+                                group))
                         .map(job::vital)
                         .toList();
-        List<Dealt> found = new ArrayList<>();
-        for (CompletableFuture<Dealt> task : tasks) {
+        List<ShuffledRows> found = new ArrayList<>();
+        for (CompletableFuture<ShuffledRows> task : tasks) {
             if (plan.index() == null && IndexShare.usable(term.state()) != null) {
                 return null;
             }
             found.add(job.await(task));
         }
-        return Dealt.join(found.stream());
+        return ShuffledRows.join(found.stream());
     }
 
-    private List<DeathShard> settleRanges(List<String> choice, int ranges, Dealt writes, Dealt sifted) {
+    private List<DeleteLogShard> settleRanges(
+            List<String> choice, int ranges, ShuffledRows writes, ShuffledRows sifted) {
         IndexShare index = new IndexShare(job.snapshot(), plan.index(), plan.window(), term.settings());
         TaskGroup group = new TaskGroup(Lane.QUICK);
         List<CompletableFuture<SettleRange.Done>> tasks = new ArrayList<>();
@@ -101,7 +103,7 @@ record RoundSteps(Term term, Job job, Keepers keepers, RoundPlan plan) {
         }
         try {
             return job.awaitAll(tasks).stream()
-                    .flatMap(done -> done.deaths().stream())
+                    .flatMap(done -> done.deletes().stream())
                     .toList();
         } catch (DamagedObjectException damage) {
             if (plan.index() instanceof Index probed) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.settling;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.NodeContext;
@@ -10,8 +11,8 @@ import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.run.ShardAddress;
-import io.tidemark.format.vector.DeathShard;
-import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +41,7 @@ public record SettleRange(
             List<ShardAddress> shards) {}
 
     /** @param lacksFiles nothing was done, and the task is to be sent again with the files of all its runs */
-    record Done(List<DeathShard> deaths, boolean lacksFiles) {}
+    record Done(@JsonProperty("deaths") List<DeleteLogShard> deletes, boolean lacksFiles) {}
 
     private record FilesKey(Slice origin) implements CacheKey {}
 
@@ -55,20 +56,20 @@ public record SettleRange(
         }
         DigestRows all = new DigestRows();
         node.scheduler()
-                .map(writes, PARALLEL_READS, slice -> Dealt.read(slice, node))
+                .map(writes, PARALLEL_READS, slice -> ShuffledRows.read(slice, node))
                 .forEach(all::addAll);
         DigestRows sorted = writes.size() == 1 ? all : all.sorted();
-        DeathWriter deaths = new DeathWriter(node.store(), output.names(node, "deaths"));
-        supersedeEachOther(sorted, deaths);
+        DeleteLogWriter deletes = new DeleteLogWriter(node.store(), output.names(node, "deaths"));
+        supersedeEachOther(sorted, deletes);
         for (List<Slice> some : Groups.ofSize(sifted, PARALLEL_READS)) {
             node.scheduler()
-                    .map(some, PARALLEL_READS, slice -> Dealt.read(slice, node))
-                    .forEach(rows -> supersedeSifted(sorted, rows, deaths));
+                    .map(some, PARALLEL_READS, slice -> ShuffledRows.read(slice, node))
+                    .forEach(rows -> supersedeSifted(sorted, rows, deletes));
         }
         if (!runs.isEmpty()) {
-            new IndexSearch(node, window, kept, sorted).find(runs, files, deaths);
+            new IndexSearch(node, window, kept, sorted).find(runs, files, deletes);
         }
-        return new Done(deaths.finish(), false);
+        return new Done(deletes.finish(), false);
     }
 
     @Override
@@ -87,23 +88,23 @@ public record SettleRange(
         return files;
     }
 
-    private void supersedeEachOther(DigestRows sorted, DeathWriter deaths) {
+    private void supersedeEachOther(DigestRows sorted, DeleteLogWriter deletes) {
         for (int from = 0, to; from < sorted.size(); from = to) {
             to = sorted.endOfDigest(from);
             for (int write = from; write + 1 < to; write++) {
-                window.supersede(sorted.value(write), sorted.value(write + 1), deaths);
+                window.supersede(sorted.value(write), sorted.value(write + 1), deletes);
             }
         }
     }
 
-    private void supersedeSifted(DigestRows sorted, DigestRows rows, DeathWriter deaths) {
+    private void supersedeSifted(DigestRows sorted, DigestRows rows, DeleteLogWriter deletes) {
         for (int row = 0; row < rows.size(); row++) {
             long hash = rows.key(row);
             for (int from = sorted.firstFrom(hash), to; from < sorted.size() && sorted.key(from) == hash; from = to) {
                 to = sorted.endOfDigest(from);
-                long instant = window.deathOf(rows.value(row), sorted, from, to);
+                long instant = window.deleteOf(rows.value(row), sorted, from, to);
                 if (instant > 0 && sorted.digest(from).equals(rows.digest(row))) {
-                    deaths.add(rows.value(row), instant, KeyDigest.NONE);
+                    deletes.add(rows.value(row), instant, KeyDigest.NONE);
                 }
             }
         }

@@ -6,8 +6,8 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
-import io.tidemark.format.vector.DeathShard;
-import io.tidemark.timeline.change.DeathsLogged;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns the tail's keys into deaths of rows, a round at a time. Through a record-key index a round costs what its keys
+ * Turns the tail's keys into deletes of rows, a round at a time. Through a record-key index a round costs what its keys
  * touch, so it comes every few seconds. Without one it reads every key of the table, so it is rare.
  */
 public final class Settling {
@@ -43,7 +43,7 @@ public final class Settling {
     private final UnreadableFiles unreadable;
     private final Rounds rounds;
     private final KeyIndexing keyIndexing;
-    private final Keepers keepers;
+    private final RangeOwners keepers;
     private volatile long lastRoundNanos;
 
     /** A round is lost with its term, and terms may be short. So the first unasked one is small, and each success doubles the next. */
@@ -53,7 +53,7 @@ public final class Settling {
         this.term = term;
         this.unreadable = unreadable;
         this.keyIndexing = keyIndexing;
-        this.keepers = new Keepers(term);
+        this.keepers = new RangeOwners(term);
         this.lastRoundNanos = term.scheduler().nanoTime();
         this.rounds = new Rounds(term, Duration.ZERO);
         this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 2);
@@ -216,13 +216,13 @@ public final class Settling {
     private boolean attempt(Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
             RoundPlan plan = RoundPlan.of(job.snapshot(), mostKeys(effort), file -> !unreadable.has(file));
-            List<DeathShard> deaths =
+            List<DeleteLogShard> deletes =
                     plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
-            if (deaths != null) {
-                job.await(job.record(new DeathsLogged(job.pin(), plan.through(), plan.behind(), deaths)));
+            if (deletes != null) {
+                job.await(job.record(new DeletesLogged(job.pin(), plan.through(), plan.behind(), deletes)));
                 provenKeys = Math.max(provenKeys, 2 * plan.keyCount());
             }
-            return deaths != null;
+            return deletes != null;
         }
     }
 }

@@ -5,7 +5,7 @@ import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Search;
-import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.format.vector.DeleteLogWriter;
 import java.util.List;
 import java.util.Map;
 
@@ -47,16 +47,16 @@ record WriteWindow(
     }
 
     /** The instant of the first of one key's writes, {@code from} up to {@code to}, that supersedes the row, or 0. */
-    long deathOf(long address, DigestRows writes, int from, int to) {
+    long deleteOf(long address, DigestRows writes, int from, int to) {
         long after = appliesAfter(Address.fileId(address));
         int first = Search.first(from, to, write -> partOf(writes.value(write)).instant() > after);
         return first == to ? 0 : partOf(writes.value(first)).instant();
     }
 
-    /** Logs the death of a write's row, if it is new, by the next write of its key. */
-    void supersede(long place, long nextPlace, DeathWriter deaths) {
+    /** Logs the delete of a write's row, if it is new, by the next write of its key. */
+    void supersede(long place, long nextPlace, DeleteLogWriter deletes) {
         if (partOf(place).newRows()) {
-            deaths.add(addressOf(place), partOf(nextPlace).instant(), KeyDigest.NONE);
+            deletes.add(addressOf(place), partOf(nextPlace).instant(), KeyDigest.NONE);
         }
     }
 }

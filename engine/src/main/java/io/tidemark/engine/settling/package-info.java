@@ -1,2 +1,2 @@
-/** Turning the keys of blind writes into the deaths of rows. */
+/** Turning the keys of blind writes into the deletes of rows. */
 package io.tidemark.engine.settling;

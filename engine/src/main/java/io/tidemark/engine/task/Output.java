@@ -1,7 +1,7 @@
 package io.tidemark.engine.task;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.format.part.Spread;
+import io.tidemark.format.part.HashPrefix;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -10,6 +10,6 @@ public record Output(String prefix) {
     public Supplier<String> names(NodeContext node, String extension) {
         return () -> node.store()
                 .health()
-                .choose(() -> Spread.tagged(prefix + node.scheduler().uniqueName() + "." + extension), List::of);
+                .choose(() -> HashPrefix.tagged(prefix + node.scheduler().uniqueName() + "." + extension), List::of);
     }
 }

@@ -11,18 +11,18 @@ import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.commit.ReadFooters;
-import io.tidemark.engine.compaction.CarryDeaths;
+import io.tidemark.engine.compaction.CarryDeletes;
 import io.tidemark.engine.compaction.CompactFiles;
-import io.tidemark.engine.folding.FoldDeaths;
-import io.tidemark.engine.folding.MergeDeaths;
+import io.tidemark.engine.folding.FoldDeletes;
+import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
-import io.tidemark.engine.settling.DealKeys;
+import io.tidemark.engine.settling.ScanUnindexedKeys;
 import io.tidemark.engine.settling.SettleRange;
-import io.tidemark.engine.settling.SiftFiles;
+import io.tidemark.engine.settling.ShuffleKeys;
 import io.tidemark.engine.verify.TakeSurvey;
 
 /** Self-contained work for any worker. It writes only under new names, so it can run twice. */
@@ -36,12 +36,12 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(ClipPieces.class),
     @JsonSubTypes.Type(MergeClippings.class),
     @JsonSubTypes.Type(ReadFooters.class),
-    @JsonSubTypes.Type(DealKeys.class),
-    @JsonSubTypes.Type(SiftFiles.class),
+    @JsonSubTypes.Type(ShuffleKeys.class),
+    @JsonSubTypes.Type(ScanUnindexedKeys.class),
     @JsonSubTypes.Type(SettleRange.class),
-    @JsonSubTypes.Type(MergeDeaths.class),
-    @JsonSubTypes.Type(FoldDeaths.class),
-    @JsonSubTypes.Type(CarryDeaths.class),
+    @JsonSubTypes.Type(MergeDeletes.class),
+    @JsonSubTypes.Type(FoldDeletes.class),
+    @JsonSubTypes.Type(CarryDeletes.class),
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),

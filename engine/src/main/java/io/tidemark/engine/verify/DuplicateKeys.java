@@ -2,7 +2,7 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.run.Run;
@@ -75,11 +75,11 @@ public final class DuplicateKeys {
     /** The files are in id order. */
     long countAmong(List<DataFile> files) {
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
-        List<Run> runs = Roster.labelled(index, id -> Arrays.binarySearch(ids, id) < 0 ? Run.DROPPED : id);
+        List<Run> runs = RunFileList.labelled(index, id -> Arrays.binarySearch(ids, id) < 0 ? Run.DROPPED : id);
         if (runs.isEmpty()) {
             return 0;
         }
-        Roster roster = Roster.of(runs);
+        RunFileList roster = RunFileList.of(runs);
         Slice shared = surveys.share(roster);
         List<Stripe> left = EntryRange.stripes(index.spec(), runs, surveys.taskRows()).stream()
                 .map(Stripe::new)
@@ -182,7 +182,7 @@ public final class DuplicateKeys {
                         state.schema().keyColumns(),
                         rows.files(),
                         Arrays.copyOfRange(addresses, rows.from(), rows.to()),
-                        LoggedDeaths.of(state.tail().log(), rows.files()).upTo(instant)),
+                        LoggedDeletes.of(state.tail().log(), rows.files()).upTo(instant)),
                 survey -> survey.take(readers, liveness),
                 (rows, read) -> System.arraycopy(read, 0, digests, 2 * rows.from(), read.length));
         return digests;

@@ -4,7 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Counts and records the duplicates of a first import, once a record-key index is ready. Upserted files have none, so it
- * leaves them out, and for the others their vectors and the log of deaths tell which rows are dead.
+ * leaves them out, and for the others their vectors and the delete log tell which rows are dead.
  */
 public final class DuplicateReport {
     private static final Logger LOG = LoggerFactory.getLogger(DuplicateReport.class);
@@ -105,8 +105,8 @@ public final class DuplicateReport {
             return;
         }
         Readers readers = Readers.of(term.node());
-        LoggedDeaths log =
-                new LoggedDeaths(List.copyOf(state.tail().log().runs().values()), state.instant());
+        LoggedDeletes log =
+                new LoggedDeletes(List.copyOf(state.tail().log().runs().values()), state.instant());
         long count = new DuplicateKeys(
                         readers,
                         new Surveys(term.scheduler(), workers),

@@ -24,10 +24,10 @@ record EntrySurvey(
         implements Survey<Fingerprints> {
     @Override
     public Fingerprints take(NodeContext node) {
-        return take(Readers.of(node), Roster.read(node, roster));
+        return take(Readers.of(node), RunFileList.read(node, roster));
     }
 
-    Fingerprints take(Readers readers, Roster files) {
+    Fingerprints take(Readers readers, RunFileList files) {
         Fingerprints found = Fingerprints.of(bundles);
         range.scan(
                 readers,

@@ -2,7 +2,7 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.IndexSpec;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param log the files are settled through its instant, which is the one that is verified
  */
-record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files, LoggedDeaths log)
+record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files, LoggedDeletes log)
         implements Survey<FileSurvey.Found> {
     /** Reading a file's keys mostly waits for the store. */
     private static final int PARALLEL_FILES = 4;

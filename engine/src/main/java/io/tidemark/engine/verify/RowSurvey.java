@@ -4,7 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * @param files in id order, each with at least one of the addresses, which ascend
  * @param log the files are settled through its instant
  */
-record RowSurvey(List<Column> keyColumns, List<DataFile> files, long[] addresses, LoggedDeaths log)
+record RowSurvey(List<Column> keyColumns, List<DataFile> files, long[] addresses, LoggedDeletes log)
         implements Survey<long[]> {
     private static final int PARALLEL_FILES = 8;
 

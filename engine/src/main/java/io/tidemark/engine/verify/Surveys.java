@@ -26,7 +26,7 @@ record Surveys(Scheduler scheduler, @Nullable Surveyors workers) {
 
     /** Null if no worker will need it. */
     @Nullable
-    Slice share(Roster roster) {
+    Slice share(RunFileList roster) {
         return workers == null ? null : workers.share(roster.encode());
     }
 

@@ -42,10 +42,10 @@ record SuspectSurvey(
 
     @Override
     public Page take(NodeContext node) {
-        return take(Readers.of(node), Roster.read(node, roster));
+        return take(Readers.of(node), RunFileList.read(node, roster));
     }
 
-    Page take(Readers readers, Roster files) {
+    Page take(Readers readers, RunFileList files) {
         List<Run> runs = files.with(shards);
         List<EntryRange> steps = range.divide(runs, index.covering(), stepEntries);
         Entries entries = new Entries(pageRows);

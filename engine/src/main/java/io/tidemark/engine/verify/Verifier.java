@@ -3,7 +3,7 @@ package io.tidemark.engine.verify;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.run.Run;
 import io.tidemark.store.Slice;
@@ -76,7 +76,7 @@ public final class Verifier {
                         index.spec(),
                         view.state().schema().keyColumns(),
                         group,
-                        LoggedDeaths.of(view.state().tail().log(), group).upTo(view.instant())),
+                        LoggedDeletes.of(view.state().tail().log(), group).upTo(view.instant())),
                 survey -> survey.take(view.readers(), own, 1),
                 (group, found) -> {
                     inData.addAll(found.fingerprints(), placeOf(group.getFirst().id()));
@@ -130,8 +130,8 @@ public final class Verifier {
     }
 
     private Fingerprints readIndex(long[] some, int bits, int bundles) {
-        List<Run> runs = Roster.labelled(index, id -> Math.max(Run.DROPPED, Arrays.binarySearch(some, id)));
-        Roster roster = Roster.of(runs);
+        List<Run> runs = RunFileList.labelled(index, id -> Math.max(Run.DROPPED, Arrays.binarySearch(some, id)));
+        RunFileList roster = RunFileList.of(runs);
         Slice shared = surveys.share(roster);
         Fingerprints found = Fingerprints.of(bundles);
         surveys.takeAll(

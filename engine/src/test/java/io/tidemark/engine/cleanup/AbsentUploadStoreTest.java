@@ -11,7 +11,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
-import io.tidemark.format.part.Spread;
+import io.tidemark.format.part.HashPrefix;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -56,7 +56,7 @@ class AbsentUploadStoreTest {
                 worker.start();
                 Schema schema = Schemas.create(List.of(new ColumnDefinition("n", "long", false)), List.of());
                 TableState table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
-                String orphan = Spread.tagged(table.paths().workPrefix(table.instant()) + "orphan.run");
+                String orphan = HashPrefix.tagged(table.paths().workPrefix(table.instant()) + "orphan.run");
                 store.put(orphan, new byte[1]);
 
                 await().atMost(Duration.ofMinutes(2))

@@ -9,7 +9,7 @@ import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.compaction.Compactor;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
-import io.tidemark.engine.liveness.LoggedDeaths;
+import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.engine.verify.Survey;
@@ -37,7 +37,7 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.PartKeys;
-import io.tidemark.format.vector.DeathWriter;
+import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.store.MemoryStore;
@@ -47,7 +47,7 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
-import io.tidemark.timeline.change.DeathsLogged;
+import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.PinEnded;
@@ -61,7 +61,7 @@ import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
@@ -232,11 +232,11 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new Committed(claim(), List.of(part), false));
     }
 
-    /** Logs a death in doubt for every row and every later part, as if each had a key with the row's hash. */
+    /** Logs a delete in doubt for every row and every later part, as if each had a key with the row's hash. */
     void settle() {
         long pin = apply(new PinTaken(Pin.Kind.LOG));
         KeySetReader keySets = Readers.of(context).keySets();
-        DeathWriter deaths = new DeathWriter(store, this::newLocation);
+        DeleteLogWriter deletes = new DeleteLogWriter(store, this::newLocation);
         for (PartKeys part : state.tail().keysBetween(0, pin)) {
             List<DataFile> older = state.retainedFiles()
                     .filter(file -> file.compareWith(part) <= 0
@@ -258,21 +258,21 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                     KeyDigest key = KeyDigest.of(bytes, start, end);
                     KeyDigest killer = writes.containsKey(key) ? key : anyKey;
                     if (!own || writes.get(killer).getLast() > position) {
-                        deaths.add(Address.of(file.id(), position), part.instant(), killer);
+                        deletes.add(Address.of(file.id(), position), part.instant(), killer);
                     }
                 });
             }
         }
-        apply(new DeathsLogged(pin, pin, List.of(), deaths.finish()));
+        apply(new DeletesLogged(pin, pin, List.of(), deletes.finish()));
         apply(new PinEnded(pin));
     }
 
-    /** Folds the deaths of these settled files, and returns them with their vectors. */
+    /** Folds the deletes of these settled files, and returns them with their vectors. */
     private List<DataFile> fold(List<DataFile> files) {
         long pin = apply(new PinTaken(Pin.Kind.SETTLE));
-        DeathLog log = state.tail().log();
+        DeleteLog log = state.tail().log();
         List<DeletionVector> vectors =
-                new Liveness(Readers.of(context), schema.keyColumns(), LoggedDeaths.of(log, files)).vectors(files);
+                new Liveness(Readers.of(context), schema.keyColumns(), LoggedDeletes.of(log, files)).vectors(files);
         VectorPack pack = new VectorPack(newLocation());
         Map<Long, VectorRef> grown = new HashMap<>();
         for (int i = 0; i < files.size(); i++) {

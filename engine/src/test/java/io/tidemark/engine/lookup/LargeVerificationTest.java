@@ -31,7 +31,7 @@ class LargeVerificationTest {
 
     @ParameterizedTest
     @ValueSource(ints = {8, 64, 4096})
-    void duplicatesAreCountedExactlyAcrossPagesAndDeaths(int taskRows) {
+    void duplicatesAreCountedExactlyAcrossPagesAndDeletes(int taskRows) {
         table.taskRows = taskRows;
         Random random = new Random(taskRows);
         List<List<Object[]>> files = files(40, 10, _ -> "id" + (random.nextInt(4) == 0 ? 0 : random.nextInt(300)));

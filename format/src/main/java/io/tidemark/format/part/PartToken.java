@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  *
  * <pre>token = "p2." tableId "." uploadName "." dataSize "-" sidecarSize</pre>
  *
- * <p>Writers of 0.1.0 make "p1." tokens, which lack the sidecar's size, and whose objects have no {@link Spread} tag.
+ * <p>Writers of 0.1.0 make "p1." tokens, which lack the sidecar's size, and whose objects have no {@link HashPrefix} tag.
  * They end in a time, which is ignored.
  *
  * @param dataSize lets the footer be read alongside the sidecar, which then confirms it; 0 with no data file

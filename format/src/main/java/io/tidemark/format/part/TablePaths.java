@@ -21,7 +21,7 @@ public record TablePaths(String tableId) implements Origin {
     }
 
     public String upload(UploadName name, String extension) {
-        return Spread.tagged(uploads() + name + "." + extension);
+        return HashPrefix.tagged(uploads() + name + "." + extension);
     }
 
     public String work() {
@@ -53,7 +53,7 @@ public record TablePaths(String tableId) implements Origin {
         return root() + "released/";
     }
 
-    /** The start of every name that is written under one pin, before it gets its {@link Spread} tag. */
+    /** The start of every name that is written under one pin, before it gets its {@link HashPrefix} tag. */
     public String workPrefix(long pin) {
         return work() + pin + "-";
     }
@@ -61,13 +61,14 @@ public record TablePaths(String tableId) implements Origin {
     public Optional<UploadName> uploadOf(String location) {
         int dot = location.indexOf('.', uploads().length());
         return location.startsWith(uploads()) && dot > uploads().length()
-                ? UploadName.parse(Spread.untagged(location.substring(uploads().length(), dot)))
+                ? UploadName.parse(
+                        HashPrefix.untagged(location.substring(uploads().length(), dot)))
                 : Optional.empty();
     }
 
     public OptionalLong pinOf(String location) {
         Matcher name = Pattern.compile("([0-9]{1,18})-.*")
-                .matcher(location.startsWith(work()) ? Spread.untagged(location.substring(work().length())) : "");
+                .matcher(location.startsWith(work()) ? HashPrefix.untagged(location.substring(work().length())) : "");
         return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ObjectPool;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.Spares;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class ExternalSort {
     private final KeptPieces store;
     private final Scheduler scheduler;
     private final RunLimits limits;
-    private final Spares<Layout, EntrySorter> sorters = new Spares<>();
+    private final ObjectPool<Layout, EntrySorter> sorters = new ObjectPool<>();
 
     ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits) {
         this.store = store;

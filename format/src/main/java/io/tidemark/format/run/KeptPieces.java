@@ -43,8 +43,8 @@ public final class KeptPieces extends ForwardingStore {
     }
 
     private final PieceSpace space;
-    private final PieceShelf memory;
-    private final PieceShelf disk;
+    private final PieceCache memory;
+    private final PieceCache disk;
     private final AtomicBoolean warned = new AtomicBoolean();
 
     KeptPieces(ObjectStore store, long heapBytes) {
@@ -54,8 +54,8 @@ public final class KeptPieces extends ForwardingStore {
     KeptPieces(ObjectStore store, PieceSpace space) {
         super(store);
         this.space = space;
-        this.memory = new PieceShelf(space.memoryBytes());
-        this.disk = new PieceShelf(space.diskBytes());
+        this.memory = new PieceCache(space.memoryBytes());
+        this.disk = new PieceCache(space.diskBytes());
     }
 
     ObjectStore inner() {
@@ -64,14 +64,14 @@ public final class KeptPieces extends ForwardingStore {
 
     /** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
     void keep(String location, long offset, byte[] buffer, int length) {
-        memory.add(new PieceShelf.Part(location, offset, length, buffer.length, new InMemory(buffer)));
+        memory.add(new PieceCache.Part(location, offset, length, buffer.length, new InMemory(buffer)));
     }
 
     /** As {@link #keep}. */
     void keepOnDisk(String location, long offset, byte[] buffer, int length) {
         try {
             if (length <= space.diskBytes()) {
-                disk.add(new PieceShelf.Part(
+                disk.add(new PieceCache.Part(
                         location, offset, length, length, space.disk().keepCopy(buffer, length)));
             }
         } catch (IOException e) {
@@ -102,9 +102,9 @@ public final class KeptPieces extends ForwardingStore {
 
     /** Returns false unless all of the slice is here. It never reads the store. */
     public boolean copy(Slice slice, byte[] target, int targetOffset) {
-        List<PieceShelf.Part> parts = partsOf(slice);
+        List<PieceCache.Part> parts = partsOf(slice);
         try {
-            for (PieceShelf.Part part : parts) {
+            for (PieceCache.Part part : parts) {
                 long from = Math.max(slice.offset(), part.offset());
                 long to = Math.min(slice.offset() + slice.length(), part.end());
                 part.bytes()
@@ -117,8 +117,8 @@ public final class KeptPieces extends ForwardingStore {
         return !parts.isEmpty();
     }
 
-    private List<PieceShelf.Part> partsOf(Slice slice) {
-        List<PieceShelf.Part> inMemory = memory.find(slice);
+    private List<PieceCache.Part> partsOf(Slice slice) {
+        List<PieceCache.Part> inMemory = memory.find(slice);
         return inMemory.isEmpty() ? disk.find(slice) : inMemory;
     }
 }

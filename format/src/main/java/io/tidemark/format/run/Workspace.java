@@ -1,6 +1,6 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.Spares;
+import io.tidemark.core.ObjectPool;
 import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Workspace implements BlockSink {
     private static final long LARGEST_KEPT_SORTER_BYTES = 8 << 20;
     private static final int MOST_KEPT_BLOCKS = 4096;
-    private static final Spares<Kind, Workspace> SPARES = new Spares<>();
+    private static final ObjectPool<Kind, Workspace> SPARES = new ObjectPool<>();
 
     private record Kind(Layout layout, RunLimits limits) {}
 

@@ -120,7 +120,7 @@ public final class DeletionVector {
         }
     }
 
-    /** Gathers deaths in any order. A row keeps its earliest. */
+    /** Gathers deletes in any order. A row keeps its earliest. */
     public static final class Builder {
         private int[] positions = {};
         private long[] instants = {};
@@ -135,7 +135,7 @@ public final class DeletionVector {
             instants[size++] = instant;
         }
 
-        /** Adds a file's deaths for a copy of it that lacks some rows and begins at {@code start}. */
+        /** Adds a file's deletes for a copy of it that lacks some rows and begins at {@code start}. */
         public void addMoved(DeletionVector dead, DeletionVector leftOut, int start) {
             for (int i = 0; i < dead.size(); i++) {
                 int found = Arrays.binarySearch(leftOut.positions, dead.positions[i]);
@@ -152,12 +152,12 @@ public final class DeletionVector {
             int[] keptPositions = new int[size];
             long[] keptInstants = new long[size];
             int count = 0;
-            for (int death : StableOrder.of(size, i -> positions[i])) {
-                if (count > 0 && keptPositions[count - 1] == positions[death]) {
-                    keptInstants[count - 1] = Math.min(keptInstants[count - 1], instants[death]);
+            for (int delete : StableOrder.of(size, i -> positions[i])) {
+                if (count > 0 && keptPositions[count - 1] == positions[delete]) {
+                    keptInstants[count - 1] = Math.min(keptInstants[count - 1], instants[delete]);
                 } else {
-                    keptPositions[count] = positions[death];
-                    keptInstants[count++] = instants[death];
+                    keptPositions[count] = positions[delete];
+                    keptInstants[count++] = instants[delete];
                 }
             }
             return new DeletionVector(Arrays.copyOf(keptPositions, count), Arrays.copyOf(keptInstants, count));

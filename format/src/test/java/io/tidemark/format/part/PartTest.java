@@ -234,7 +234,8 @@ class PartTest {
                                 token.dataLocation().charAt(paths.uploads().length()))
                         .distinct())
                 .hasSizeGreaterThan(3);
-        assertThat(paths.pinOf(Spread.tagged(paths.workPrefix(12) + "a.run"))).hasValue(12);
+        assertThat(paths.pinOf(HashPrefix.tagged(paths.workPrefix(12) + "a.run")))
+                .hasValue(12);
 
         PartToken token = tokens.get(0);
         String stem = paths.uploads() + token.name();

@@ -4,8 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.state.Names;
@@ -22,7 +22,7 @@ public record NewFollowers(NodeContext context, Server server) {
         if (!source.table().matches("[^./]+(\\.[^./]+)+")) {
             throw ErrorCode.INVALID.error("Invalid source '" + source.table() + "': write it as namespace.name");
         }
-        Vacancy vacancy = server.vacancy(table, caller);
+        FreeName vacancy = server.vacancy(table, caller);
         try {
             SourceHead head = context.sources().look(source);
             TableHeader header =

@@ -78,7 +78,7 @@ final class SnapshotFiles {
         long at = table.lastInstantOf(snapshot);
         // Each question costs the reader a look at the log, so files that nothing can have touched are left out.
         List<DataFile> touched = files.stream()
-                .filter(file -> table.state().tail().mayHaveDeaths(file, at))
+                .filter(file -> table.state().tail().mayHaveDeletes(file, at))
                 .toList();
         return touched.isEmpty() ? Map.of() : table.reader().deadPositions(touched, at);
     }

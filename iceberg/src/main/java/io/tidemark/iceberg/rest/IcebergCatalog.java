@@ -7,8 +7,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
@@ -216,7 +216,7 @@ public final class IcebergCatalog {
     private Reply createTable(Call call) {
         JsonNode request = call.json();
         TableHeader header = committer.define(call.named().table(), request);
-        Vacancy vacancy = server.vacancy(header.name(), call.caller);
+        FreeName vacancy = server.vacancy(header.name(), call.caller);
         if (request.path("stage-create").asBoolean()) {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }

@@ -4,8 +4,8 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
@@ -48,7 +48,7 @@ public final class Importer {
     /** Returns the instant of the import. */
     public long run(ImportRequest request, Caller caller) {
         Names.check("table", request.table());
-        Vacancy vacancy = server.vacancy(request.table(), caller);
+        FreeName vacancy = server.vacancy(request.table(), caller);
         ForeignTable foreign = read(request);
         TableHeader plain = TableHeaders.of(
                 context.scheduler().uniqueName(),

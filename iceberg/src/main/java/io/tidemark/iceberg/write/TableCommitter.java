@@ -5,8 +5,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.cluster.server.Vacancy;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
@@ -115,7 +115,7 @@ public final class TableCommitter {
                     if (server.findTable(name).isPresent()) {
                         throw ErrorCode.REFUSED.error("Requirement failed: table already exists");
                     }
-                    Vacancy vacancy = server.vacancy(name, caller);
+                    FreeName vacancy = server.vacancy(name, caller);
                     if (updates.snapshots.isEmpty()) {
                         server.createTable(vacancy, header, List.of());
                         return;

@@ -5,8 +5,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
-import io.tidemark.store.health.Ailment;
 import io.tidemark.store.health.StoreHealth;
+import io.tidemark.store.health.StoreTrouble;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -23,10 +23,10 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
     }
 
     private ObjectNode health() {
-        List<Ailment> ailments = stores.ailments();
+        List<StoreTrouble> ailments = stores.ailments();
         Optional<String> problem = ailments.stream()
-                .filter(Ailment::crippling)
-                .map(Ailment::problem)
+                .filter(StoreTrouble::crippling)
+                .map(StoreTrouble::problem)
                 .findFirst()
                 .or(unfitness);
         if (problem.isPresent()) {
@@ -38,6 +38,6 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
                         .put("status", "degraded")
                         .putPOJO(
                                 "problems",
-                                ailments.stream().map(Ailment::problem).toList());
+                                ailments.stream().map(StoreTrouble::problem).toList());
     }
 }

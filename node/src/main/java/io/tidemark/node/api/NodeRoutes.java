@@ -7,7 +7,7 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
-import io.tidemark.node.roster.Card;
+import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import java.net.URI;
 import java.time.Duration;
@@ -63,7 +63,7 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
     }
 
     /** As in the list of those that are present. */
-    private static String nameOf(Card card) {
+    private static String nameOf(NodeHeader card) {
         return card.serves() ? URI.create(card.serverUrl()).getAuthority() : card.name();
     }
 

@@ -75,7 +75,8 @@ final class Dispatcher extends Handler.Abstract {
                     match,
                     request,
                     response,
-                    new Visit(request, match.route().open() ? Principal.STRANGER : guard.identify(request)));
+                    new AuthorizedRequest(
+                            request, match.route().open() ? Principal.STRANGER : guard.identify(request)));
             record(request, name, response.getStatus());
             callback.succeeded();
         } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -103,7 +104,8 @@ final class Dispatcher extends Handler.Abstract {
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. " + startNote).strip()));
     }
 
-    private void run(RouteTable.Match match, Request request, Response response, Visit visit) throws IOException {
+    private void run(RouteTable.Match match, Request request, Response response, AuthorizedRequest visit)
+            throws IOException {
         Route route = match.route();
         visit.require(route.access());
         try (Admission.Ticket ticket = admission.admit(route.lane(), () -> ClientConnection.cut(request))) {

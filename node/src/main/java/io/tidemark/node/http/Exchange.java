@@ -30,7 +30,7 @@ public final class Exchange {
     private final Admission.Ticket ticket;
     private final RequestBody body;
     private final ReplyBody reply;
-    private final Visit visit;
+    private final AuthorizedRequest visit;
 
     Exchange(
             Response response,
@@ -38,7 +38,7 @@ public final class Exchange {
             Admission.Ticket ticket,
             RequestBody body,
             ReplyBody reply,
-            Visit visit) {
+            AuthorizedRequest visit) {
         this.request = response.getRequest();
         this.response = response;
         this.pathParameters = pathParameters;

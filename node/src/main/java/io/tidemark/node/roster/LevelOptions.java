@@ -29,16 +29,16 @@ public final class LevelOptions {
         readable = level;
     }
 
-    public Card card(Scheduler scheduler, String name, String serverUrl) {
+    public NodeHeader card(Scheduler scheduler, String name, String serverUrl) {
         int level = Objects.requireNonNullElse(held, readable);
         if (level < FeatureLevel.FIRST || level > readable) {
             throw ErrorCode.INVALID.error("Invalid feature level " + level + ": this release has levels "
                     + FeatureLevel.FIRST + " to " + readable);
         }
-        return new Card(scheduler.uniqueName().substring(0, 8), level, Card.ownRelease(), name, serverUrl);
+        return new NodeHeader(scheduler.uniqueName().substring(0, 8), level, NodeHeader.ownRelease(), name, serverUrl);
     }
 
-    public Roster roster(Scheduler scheduler, Card own) {
+    public Roster roster(Scheduler scheduler, NodeHeader own) {
         if (delaySeconds < 1) {
             throw ErrorCode.INVALID.error("Invalid level delay " + delaySeconds + ": it must be at least 1 second");
         }

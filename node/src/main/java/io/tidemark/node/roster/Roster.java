@@ -19,10 +19,10 @@ public final class Roster implements Membership {
     private static final int MOST_GONE = 1000;
 
     /** One life of a node. The times are this server's. */
-    public record Member(Card card, long firstHeardMillis, long lastHeardMillis, long lastHeardNanos) {}
+    public record Member(NodeHeader card, long firstHeardMillis, long lastHeardMillis, long lastHeardNanos) {}
 
     private final Scheduler clock;
-    private final Card own;
+    private final NodeHeader own;
     private final int readableLevel;
     private final Duration levelDelay;
     private final Map<String, Member> byHeader = new ConcurrentHashMap<>();
@@ -32,7 +32,7 @@ public final class Roster implements Membership {
     private volatile List<String> liveServers = List.of();
 
     /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
-    Roster(Scheduler clock, Card own, int readableLevel, Duration levelDelay) {
+    Roster(Scheduler clock, NodeHeader own, int readableLevel, Duration levelDelay) {
         this.clock = clock;
         this.own = own;
         this.readableLevel = readableLevel;
@@ -45,7 +45,7 @@ public final class Roster implements Membership {
     boolean heard(String header) {
         Member known = byHeader.get(header);
         long now = clock.nowMillis();
-        Card card = known == null ? Card.parse(header) : known.card();
+        NodeHeader card = known == null ? NodeHeader.parse(header) : known.card();
         byHeader.put(header, new Member(card, known == null ? now : known.firstHeardMillis(), now, clock.nanoTime()));
         boolean newServer = known == null && card.serves();
         if (newServer || card.level() < agreedLevel) {
@@ -69,8 +69,8 @@ public final class Roster implements Membership {
         }
         liveServers = present().stream()
                 .map(Member::card)
-                .filter(Card::serves)
-                .map(Card::serverUrl)
+                .filter(NodeHeader::serves)
+                .map(NodeHeader::serverUrl)
                 .toList();
         agreedLevel = clock.since(listeningSinceNanos).compareTo(levelDelay) < 0
                 ? FeatureLevel.FIRST

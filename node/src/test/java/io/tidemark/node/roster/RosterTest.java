@@ -11,12 +11,12 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-    private static final Card OLD_WORKER = new Card("a", 1, "0.2.0", "wörker, one", "");
-    private static final Card NEW_SERVER = new Card("b", 2, "0.3.0", "other", "http://other");
+    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 1, "0.2.0", "wörker, one", "");
+    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 2, "0.3.0", "other", "http://other");
 
     private long seconds;
     private final Roster roster =
-            new Roster(new Clock(), new Card("c", 2, "0.3.0", "own", "http://own"), 2, Duration.ofSeconds(60));
+            new Roster(new Clock(), new NodeHeader("c", 2, "0.3.0", "own", "http://own"), 2, Duration.ofSeconds(60));
 
     @Test
     void theLevelWaitsForEveryNodeThatWasHeardLately() {
@@ -54,7 +54,7 @@ class RosterTest {
         assertThat(roster.gone()).isEmpty();
     }
 
-    private void pass(int count, Card... calling) {
+    private void pass(int count, NodeHeader... calling) {
         for (int i = 0; i < count; i++) {
             seconds++;
             List.of(calling).forEach(card -> roster.heard(card.toHeader()));

@@ -24,8 +24,8 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
-import io.tidemark.timeline.change.DeathsLogged;
-import io.tidemark.timeline.change.DeathsMerged;
+import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexReadied;
@@ -68,7 +68,7 @@ final class Auditor implements TableSource {
                 after.snapshots().descendingKeySet().stream()
                         .limit(followed.steps().size())
                         .forEach(this::audit);
-            case Compacted _, VectorsGrown _, DeathsLogged _, DeathsMerged _, Cleaned _ -> audit(anyInstant());
+            case Compacted _, VectorsGrown _, DeletesLogged _, DeletesMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
             case RunRepaired repaired -> verify(after.index(repaired.index()), anyInstant());

@@ -11,8 +11,8 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.ColumnAdded;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
-import io.tidemark.timeline.change.DeathsLogged;
-import io.tidemark.timeline.change.DeathsMerged;
+import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexDropped;
@@ -84,8 +84,8 @@ final class RecordPaths {
             case MergeAdvanced advanced ->
                 world.reachIf(advanced.merge() < before.leader().epoch(), RarePath.MERGE_RESUMED);
             case RunDiscarded _ -> world.reach(RarePath.RUN_DISCARDED);
-            case DeathsLogged logged -> {
-                world.reachIf(!logged.shards().isEmpty(), RarePath.DEATHS_LOGGED);
+            case DeletesLogged logged -> {
+                world.reachIf(!logged.shards().isEmpty(), RarePath.DELETES_LOGGED);
                 world.reachIf(
                         before.retainedFiles(before.tail().log().fileIds(), Long.MAX_VALUE)
                                 .anyMatch(file -> !before.tail()
@@ -95,7 +95,7 @@ final class RecordPaths {
                                         .isEmpty()),
                         RarePath.LATE_FILE_SETTLED);
             }
-            case DeathsMerged _ -> world.reach(RarePath.DEATHS_MERGED);
+            case DeletesMerged _ -> world.reach(RarePath.DELETES_MERGED);
             case VectorsGrown grown ->
                 grown.vectors().keySet().stream()
                         .map(before::file)
@@ -106,7 +106,7 @@ final class RecordPaths {
                         });
             case Compacted compacted -> {
                 world.reach(RarePath.COMPACTION);
-                world.reachIf(compacted.vector() != null, RarePath.DEATHS_CARRIED);
+                world.reachIf(compacted.vector() != null, RarePath.DELETES_CARRIED);
                 world.reachIf(
                         before.tail().commits().higherKey(compacted.pin()) != null,
                         RarePath.COMMIT_DURING_A_COMPACTION);

@@ -7,7 +7,7 @@ final class EntryMutations {
     static final List<Mutation> ALL = List.of(
             new Mutation(
                     "covered-key",
-                    "An entry's record key is checked against the tail and the deaths in doubt",
+                    "An entry's record key is checked against the tail and the deletes in doubt",
                     "Take such an entry for live",
                     new Edit("CoveredRows", "row.check().needsKey(row.position())", "false")),
             new Mutation(

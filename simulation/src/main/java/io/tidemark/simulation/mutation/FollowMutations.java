@@ -20,7 +20,7 @@ final class FollowMutations {
                     new Edit("Follower", "term.confirmedState();", "")),
             new Mutation(
                             "follow-late-record",
-                            "Snapshots are recorded only at the instants that their deaths were stamped with",
+                            "Snapshots are recorded only at the instants that their deletes were stamped with",
                             "Record them later if those have passed",
                             new Edit("SnapshotsFollowed", "state.instant() < vectors.firstInstant", "true"),
                             new Edit(
@@ -50,7 +50,7 @@ final class FollowMutations {
                     "follow-removed-deletes",
                     "A removed delete file makes the follower compare the whole snapshot",
                     "Ignore it",
-                    new Edit("FindDeaths", "found.get(i).mayRevive()", "false")),
+                    new Edit("FindDeletes", "found.get(i).mayRevive()", "false")),
             new Mutation(
                     "follow-renewal",
                     "A file in which a row lives again gets a new id",
@@ -61,7 +61,7 @@ final class FollowMutations {
                     "Equality deletes that go through an index still scan the files of their own round",
                     "Trust the index alone",
                     new Edit(
-                            "DeathSearch",
+                            "DeleteSearch",
                             "? round.addedIds().stream()",
                             "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
             new Mutation(

@@ -217,12 +217,12 @@ final class Mutations {
                     "second-look",
                     "The server looks for itself at what a worker calls missing",
                     "Take the workers' word",
-                    new Edit("SecondLook", "failure == null ||", "failure == null || store != null ||")),
+                    new Edit("MissingFileCheck", "failure == null ||", "failure == null || store != null ||")),
             new Mutation(
                     "confirmed-damage",
                     "A build fails on a data file only if the sequencer cannot read it either",
                     "Take the workers' word",
-                    new Edit("Setbacks", "confirm(file, damage))", "fail(damage))")));
+                    new Edit("BuildFailures", "confirm(file, damage))", "fail(damage))")));
 
     static final List<Mutation> ALL = Stream.of(
                     TIMELINE,

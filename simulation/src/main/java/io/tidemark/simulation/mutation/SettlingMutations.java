@@ -2,14 +2,14 @@ package io.tidemark.simulation.mutation;
 
 import java.util.List;
 
-/** The rules of settling, of the log of deaths and of folding. */
+/** The rules of settling, of the delete log and of folding. */
 final class SettlingMutations {
     static final List<Mutation> ALL = List.of(
             new Mutation(
                     "settle-snapshot",
                     "A settling round advances only the files in its snapshot",
                     "Advance every file",
-                    new Edit("DeathLog", "file.id() < fileIds ?", "true ?")),
+                    new Edit("DeleteLog", "file.id() < fileIds ?", "true ?")),
             new Mutation(
                     "settle-removed",
                     "That snapshot includes removed but retained files",
@@ -30,12 +30,12 @@ final class SettlingMutations {
                     "settle-round",
                     "The writes of one round supersede each other",
                     "Look only for older rows",
-                    new Edit("SettleRange", "supersedeEachOther(sorted, deaths);", "")),
+                    new Edit("SettleRange", "supersedeEachOther(sorted, deletes);", "")),
             new Mutation(
                     "settle-part",
                     "So do those of one part, of which only the last goes on",
-                    "Drop the others with no death",
-                    new Edit("DealKeys", "&& part.newRows()", "&& false")),
+                    "Drop the others with no delete",
+                    new Edit("ShuffleKeys", "&& part.newRows()", "&& false")),
             new Mutation(
                     "settle-debt",
                     "Settling reads the keys of the record-key index's debt",
@@ -53,12 +53,12 @@ final class SettlingMutations {
                     "settle-behind",
                     "A round does not advance a file that it could not read",
                     "Advance that file too",
-                    new Edit("DeathLog", "behind.getOrDefault(file.id(), through)", "through")),
+                    new Edit("DeleteLog", "behind.getOrDefault(file.id(), through)", "through")),
             new Mutation(
                     "behind-tail",
                     "The tail keeps the keys that such a file needs",
                     "Forget them with the round",
-                    new Edit("DeathLog", "behind.values().stream().reduce(floor, Math::min)", "floor")),
+                    new Edit("DeleteLog", "behind.values().stream().reduce(floor, Math::min)", "floor")),
             new Mutation(
                     "sifted-key",
                     "A row whose key was read dies only by that key",
@@ -85,22 +85,22 @@ final class SettlingMutations {
             new Mutation(
                     "vector-union",
                     "Vectors only grow, by union",
-                    "Replace a vector with the new deaths",
+                    "Replace a vector with the new deletes",
                     new Edit(
                             "FileCheck",
                             "return folded.union(found());",
                             "return found().size() > folded.size() ? found() : folded.union(found());")),
             new Mutation(
                     "review-removed",
-                    "A review keeps the deaths that retained instants need",
+                    "A review keeps the deletes that retained instants need",
                     "Drop those of every removed file",
                     new Edit(
-                            "MergeDeaths",
+                            "MergeDeletes",
                             "instant >= limits.before()[file]",
                             "limits.before()[file] != DataFile.NOT_REMOVED")),
             new Mutation(
                     "carry",
-                    "Compaction carries its inputs' later deaths over to its output",
+                    "Compaction carries its inputs' later deletes over to its output",
                     "Give the output no vector",
                     new Edit("Compaction", "written.entries(), carried)", "written.entries(), null)")),
             new Mutation(
@@ -108,14 +108,14 @@ final class SettlingMutations {
                             "Its output commits only while the tail has every later commit",
                             "Let the tail move on meanwhile; don't check",
                             new Edit("Compacted", "settledThrough >= state.tail().log().floor()", "true"))
-                    .after(new Edit("DeathsLogged", "held.kind() == Pin.Kind.COMPACT", "false")),
+                    .after(new Edit("DeletesLogged", "held.kind() == Pin.Kind.COMPACT", "false")),
             new Mutation(
                     "log-named",
-                    "Cleanup spares the log of deaths",
+                    "Cleanup spares the delete log",
                     "Leave it out of what a state names",
                     new Edit(
                             "Garbage",
-                            "Stream.of(vectors, keys, deaths, entries)",
+                            "Stream.of(vectors, keys, deletes, entries)",
                             "Stream.of(vectors, keys, entries)")));
 
     private SettlingMutations() {}

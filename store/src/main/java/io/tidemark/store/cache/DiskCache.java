@@ -51,7 +51,7 @@ public final class DiskCache implements AutoCloseable {
     private final Scheduler scheduler;
     private final Cache<BlockId, BlockFile> blocks;
     private final Cache<BlockId, Integer> misses;
-    private final Demand demand;
+    private final HotBlocks demand;
     private final Set<BlockId> filling = new HashSet<>();
     private final AtomicLong nextFile = new AtomicLong();
     private final AtomicBoolean warned = new AtomicBoolean();
@@ -62,7 +62,7 @@ public final class DiskCache implements AutoCloseable {
         this.budgetBytes = budgetBytes;
         this.store = store;
         this.scheduler = scheduler;
-        this.demand = new Demand(budgetBytes / 2 / BlockId.BYTES);
+        this.demand = new HotBlocks(budgetBytes / 2 / BlockId.BYTES);
         this.misses = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(RECENT_MISSES)

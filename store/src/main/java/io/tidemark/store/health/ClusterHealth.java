@@ -69,7 +69,7 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     @Override
-    public List<Ailment> ailments() {
+    public List<StoreTrouble> ailments() {
         return members.stream().flatMap(member -> member.ailment().stream()).toList();
     }
 
@@ -117,9 +117,9 @@ public final class ClusterHealth implements StoreHealth {
             return limping;
         }
 
-        synchronized Optional<Ailment> ailment() {
-            Optional<Ailment> ailment = store.lastingTrouble()
-                    .map(trouble -> new Ailment(
+        synchronized Optional<StoreTrouble> ailment() {
+            Optional<StoreTrouble> ailment = store.lastingTrouble()
+                    .map(trouble -> new StoreTrouble(
                             members.indexOf(this),
                             "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
                                     + trouble.problem(),

@@ -21,7 +21,7 @@ public interface StoreHealth {
         return false;
     }
 
-    default List<Ailment> ailments() {
+    default List<StoreTrouble> ailments() {
         return List.of();
     }
 

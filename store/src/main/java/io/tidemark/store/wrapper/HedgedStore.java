@@ -31,13 +31,13 @@ public final class HedgedStore extends ForwardingStore {
 
     private final Scheduler scheduler;
     private final AtomicInteger inFlight = new AtomicInteger();
-    private final Patience usual = new Patience(Duration.ofMillis(5), 2);
+    private final HedgeDelay usual = new HedgeDelay(Duration.ofMillis(5), 2);
 
     /**
      * Every read of the latest instant waits for the next slot of a log. MinIO puts a read that meets the slot's write
      * to sleep for up to 50 ms, while a copy sent just after the write is answered at once.
      */
-    private final Patience forSlots = new Patience(Duration.ofNanos(1_500_000), 5);
+    private final HedgeDelay forSlots = new HedgeDelay(Duration.ofNanos(1_500_000), 5);
 
     public HedgedStore(ObjectStore inner, Scheduler scheduler) {
         super(inner);
@@ -86,7 +86,7 @@ public final class HedgedStore extends ForwardingStore {
         });
     }
 
-    private <T> T hedge(Patience patience, Supplier<T> request) {
+    private <T> T hedge(HedgeDelay patience, Supplier<T> request) {
         if (inFlight.get() >= MOST_IN_FLIGHT) {
             return scheduler.blocking(request);
         }

@@ -109,7 +109,7 @@ class ClusterHealthTest {
         write(1, 5);
         write(2, 5);
         assertThat(List.of("1", "2")).noneMatch(health::shouldPassOver);
-        assertThat(health.ailments()).hasSize(2).noneMatch(Ailment::crippling);
+        assertThat(health.ailments()).hasSize(2).noneMatch(StoreTrouble::crippling);
     }
 
     @Test
@@ -126,7 +126,7 @@ class ClusterHealthTest {
         health.ailments();
         assertThat(health.ailments())
                 .allMatch(ailment -> ailment.problem().contains("No space left"))
-                .extracting(Ailment::crippling)
+                .extracting(StoreTrouble::crippling)
                 .containsExactly(true, false);
         assertThat(health.isQuick(0)).isFalse();
 

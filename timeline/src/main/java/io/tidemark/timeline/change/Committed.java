@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.DeathLog;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
@@ -96,7 +96,7 @@ public record Committed(
         }
         if (firstImport) {
             // Earlier deletes had no row to kill, and lookups take the tail's last write of a key for its latest.
-            draft.tail = draft.tail.with(DeathLog.empty(draft.instant, draft.files.nextId()));
+            draft.tail = draft.tail.with(DeleteLog.empty(draft.instant, draft.files.nextId()));
         }
         draft.noteWrite(terms);
         if (terms.writer() != null) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces files with one that holds their surviving rows.
  *
- * @param settledThrough the output has every death of its rows up to here in its vector; later commits still apply to it
+ * @param settledThrough the output has every delete of its rows up to here in its vector; later commits still apply to it
  * @param output null if no row survived
  */
 public record Compacted(

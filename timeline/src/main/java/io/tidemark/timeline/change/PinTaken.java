@@ -7,7 +7,7 @@ import io.tidemark.timeline.state.TableState;
 public record PinTaken(Pin.Kind kind) implements Change {
     @Override
     public Verdict decide(TableState state) {
-        // A job replaces vectors with what it read plus what it found, so two at once would lose deaths.
+        // A job replaces vectors with what it read plus what it found, so two at once would lose deletes.
         Checks.require(
                 kind != Pin.Kind.SETTLE || state.pins().values().stream().noneMatch(pin -> pin.kind() == kind),
                 "Another job is writing vectors");

@@ -12,7 +12,7 @@ public record Settled(long pin, long through) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        new DeathsLogged(pin, through, List.of(), List.of()).apply(draft);
+        new DeletesLogged(pin, through, List.of(), List.of()).apply(draft);
         draft.tail = draft.tail.folded(through, draft.tail.log().fileIds());
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * Some snapshots of the source, each of which becomes an instant. Their deaths were stamped before this record had its
+ * Some snapshots of the source, each of which becomes an instant. Their deletes were stamped before this record had its
  * place, so it names its own first instant, and the timeline skips ahead to that.
  *
  * @param vectors null if no row has died
@@ -30,7 +30,7 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
 
     public record Added(ParquetSource source, Provenance provenance) {}
 
-    /** @param byFile whole vectors, in which the deaths of step n have the instant {@code firstInstant + n} */
+    /** @param byFile whole vectors, in which the deletes of step n have the instant {@code firstInstant + n} */
     public record Vectors(long pin, long firstInstant, Map<Long, VectorRef> byFile) {}
 
     @Override

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The outcome of one task that folds deaths into vectors.
+ * The outcome of one task that folds deletes into vectors.
  *
- * @param files the ids of the files whose vectors now have every death through {@code through}
+ * @param files the ids of the files whose vectors now have every delete through {@code through}
  * @param vectors by file id, those of their vectors that grew
  */
 public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, VectorRef> vectors) implements Change {

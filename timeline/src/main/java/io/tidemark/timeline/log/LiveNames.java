@@ -40,7 +40,7 @@ public final class LiveNames {
         store.delete(List.of(location(name, tableId)));
     }
 
-    /** False for a store of release 0.1.0, until its tables have been entered here and in the {@link Agenda}. */
+    /** False for a store of release 0.1.0, until its tables have been entered here and in the {@link WakeSchedule}. */
     public boolean complete() {
         return store.stat(COMPLETE).isPresent();
     }

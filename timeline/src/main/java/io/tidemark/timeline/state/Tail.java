@@ -10,7 +10,7 @@ import org.pcollections.TreePMap;
 
 /**
  * What blind writes have done to earlier rows, as far as vectors do not have it: first the commits' keys, and once
- * those are settled, the deaths of rows.
+ * those are settled, the deletes of rows.
  *
  * @param commits by instant, those that some file is not yet settled past
  * @param foldedThrough with {@code foldedFileIds}, how far version 0.1.0 had brought the vectors of all files below that id
@@ -21,11 +21,11 @@ public record Tail(
         long keyCount,
         @JsonProperty("settledThrough") long foldedThrough,
         @JsonProperty("settledFileIds") long foldedFileIds,
-        DeathLog log) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeathLog.empty(0, 0));
+        DeleteLog log) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0));
 
     public Tail {
-        log = Objects.requireNonNullElse(log, DeathLog.empty(foldedThrough, foldedFileIds));
+        log = Objects.requireNonNullElse(log, DeleteLog.empty(foldedThrough, foldedFileIds));
     }
 
     /** The commits after one instant and up to another. */
@@ -51,10 +51,10 @@ public record Tail(
     }
 
     /** False only if no row of the file is dead by this instant. */
-    public boolean mayHaveDeaths(DataFile file, long instant) {
+    public boolean mayHaveDeletes(DataFile file, long instant) {
         return file.vector() != null
                 || !between(log.settledThrough(file), instant).isEmpty()
-                || log.hasDeathsAfter(file.foldedThrough());
+                || log.hasDeletesAfter(file.foldedThrough());
     }
 
     public Tail plus(TailCommit commit) {
@@ -66,7 +66,7 @@ public record Tail(
     }
 
     /** Lets go of the commits that the log no longer needs. */
-    public Tail with(DeathLog changed) {
+    public Tail with(DeleteLog changed) {
         long forgotten = between(0, changed.keptAfter()).stream()
                 .mapToLong(TailCommit::keyCount)
                 .sum();

@@ -5,7 +5,7 @@ import io.tidemark.store.Slice;
 /**
  * Where a file's deletion vector is stored.
  *
- * @param sinceMillis when the first of its deaths was found, or 0 for the timeline to fill in
+ * @param sinceMillis when the first of its deletes was found, or 0 for the timeline to fill in
  */
 public record VectorRef(Slice slice, int deadRows, long sinceMillis) {
     public VectorRef(Slice slice, int deadRows) {

@@ -130,7 +130,7 @@ class StateMachineTest {
         long slow = record(new PinTaken(Pin.Kind.LOG));
         settle();
 
-        assertFails(new DeathsLogged(slow, slow, List.of(), List.of()), ErrorCode.REFUSED);
+        assertFails(new DeletesLogged(slow, slow, List.of(), List.of()), ErrorCode.REFUSED);
     }
 
     @Test
@@ -204,7 +204,7 @@ class StateMachineTest {
 
     private long settle() {
         long pin = record(new PinTaken(Pin.Kind.LOG));
-        record(new DeathsLogged(pin, pin, List.of(), List.of()));
+        record(new DeletesLogged(pin, pin, List.of(), List.of()));
         record(new PinEnded(pin));
         return pin;
     }

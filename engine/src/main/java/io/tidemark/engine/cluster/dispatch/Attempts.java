@@ -28,30 +28,30 @@ final class Attempts {
     private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Map<String, Integer> tries = new HashMap<>();
-    private final Map<Seat, Failure> failures = new LinkedHashMap<>();
+    private final Map<WorkerState, Failure> failures = new LinkedHashMap<>();
     private int failedTries;
     private long lastNanos;
 
     /** The worker never got the task, or could not read the message. */
-    void lost(Seat seat, long nowNanos) {
+    void lost(WorkerState seat, long nowNanos) {
         tries.merge(seat.worker, 1, Integer::sum);
         lastNanos = nowNanos;
     }
 
-    void failed(Seat seat, Failure failure, long nowNanos) {
+    void failed(WorkerState seat, Failure failure, long nowNanos) {
         lost(seat, nowNanos);
         failures.put(seat, failure);
         failedTries++;
     }
 
     /** Another worker has done the task, so the fault was theirs. */
-    void blame(Seat succeeded, long nowNanos) {
+    void blame(WorkerState succeeded, long nowNanos) {
         failures.remove(succeeded);
         failures.forEach((seat, failure) -> seat.standing.setAside(failure, nowNanos));
     }
 
     /** Those who have tried least go first, and among them those who are set aside go last. */
-    boolean isTurnOf(Seat seat, Collection<Seat> all, long nowNanos) {
+    boolean isTurnOf(WorkerState seat, Collection<WorkerState> all, long nowNanos) {
         int place = placeInLine(seat, nowNanos);
         return place == 0
                 || (!tries.isEmpty() && nowNanos - lastNanos > LONGEST_TURN_NANOS)
@@ -59,7 +59,7 @@ final class Attempts {
     }
 
     /** The task's failure, or nothing while it is to be tried again. */
-    Optional<Failure> verdict(Collection<Seat> all, TaskGroup group, long nowNanos) {
+    Optional<Failure> verdict(Collection<WorkerState> all, TaskGroup group, long nowNanos) {
         Failure likeliest = likeliest(nowNanos);
         long proven = failures.keySet().stream()
                 .filter(seat -> group.doneBy.contains(seat.worker))
@@ -75,7 +75,7 @@ final class Attempts {
                 failures.values().stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         return Collections.max(
                         failures.entrySet(),
-                        Comparator.comparing((Map.Entry<Seat, Failure> said) ->
+                        Comparator.comparing((Map.Entry<WorkerState, Failure> said) ->
                                         !said.getValue().mayPass())
                                 .thenComparing(said -> voices.getOrDefault(said.getValue(), 0L))
                                 .thenComparing(said -> !said.getKey().standing.isAside(nowNanos))
@@ -83,11 +83,11 @@ final class Attempts {
                 .getValue();
     }
 
-    private int placeInLine(Seat seat, long nowNanos) {
+    private int placeInLine(WorkerState seat, long nowNanos) {
         return 2 * triesOf(seat) + (seat.standing.isAside(nowNanos) ? 1 : 0);
     }
 
-    private int triesOf(Seat seat) {
+    private int triesOf(WorkerState seat) {
         return tries.getOrDefault(seat.worker, 0);
     }
 }

@@ -63,7 +63,7 @@ final class Shares {
     }
 
     @Nullable
-    Ticket next(Seat seat, Spread spread, Predicate<Ticket> suits) {
+    Ticket next(WorkerState seat, Spread spread, Predicate<Ticket> suits) {
         int upkeep = queue(Lane.UPKEEP).running();
         boolean upkeepIsOwed = upkeep * 10 < (upkeep + queue(Lane.BUILD).running()) * upkeepTenths();
         for (Lane lane : upkeepIsOwed
@@ -103,7 +103,7 @@ final class Shares {
         return Math.ceilDiv(slots * count, 10);
     }
 
-    private boolean hasItsShare(Seat seat) {
+    private boolean hasItsShare(WorkerState seat) {
         long tasks = queue(Lane.BUILD).running()
                 + queue(Lane.UPKEEP).running()
                 + queue(Lane.BUILD).waiting();

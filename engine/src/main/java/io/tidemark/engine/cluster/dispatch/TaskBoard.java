@@ -46,7 +46,7 @@ public final class TaskBoard {
 
     private final Scheduler scheduler;
     private final Shares shares;
-    private final Map<String, Seat> seats = new LinkedHashMap<>();
+    private final Map<String, WorkerState> seats = new LinkedHashMap<>();
     private final WritesInFlight writes;
     private long nextLeaseId;
 
@@ -76,7 +76,7 @@ public final class TaskBoard {
         if (worker == null) {
             shares.queue(group.lane).add(ticket, group.brief);
             dispatch(Spread.EVEN);
-        } else if (seats.get(worker) instanceof Seat seat && !seat.standing.isAside(scheduler.nanoTime())) {
+        } else if (seats.get(worker) instanceof WorkerState seat && !seat.standing.isAside(scheduler.nanoTime())) {
             seat.reserved.add(ticket);
             fill(seat, Spread.EVEN);
         } else {
@@ -92,11 +92,11 @@ public final class TaskBoard {
 
     public Message.Assignments poll(Message.Poll poll) {
         CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
-        Seat seat;
+        WorkerState seat;
         boolean standsStill;
         boolean busy;
         synchronized (this) {
-            seat = seats.computeIfAbsent(poll.worker(), name -> new Seat(name, scheduler.nanoTime()));
+            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
                 return new Message.Assignments(List.of(), 0, false, 0);
             }
@@ -134,7 +134,7 @@ public final class TaskBoard {
     }
 
     /** A write only wakes the poll, so it never waits for this board. */
-    private void awaitNews(Seat seat, CompletableFuture<?> tasks, boolean alsoOfWrites) {
+    private void awaitNews(WorkerState seat, CompletableFuture<?> tasks, boolean alsoOfWrites) {
         if (!alsoOfWrites) {
             scheduler.awaitDone(tasks, POLL_WAIT);
             return;
@@ -154,8 +154,8 @@ public final class TaskBoard {
         Result result = report.result();
         long nanos;
         synchronized (this) {
-            Seat seat = seats.get(report.worker());
-            Seat.Lease lease = seat == null ? null : seat.leases.get(report.task());
+            WorkerState seat = seats.get(report.worker());
+            WorkerState.Lease lease = seat == null ? null : seat.leases.get(report.task());
             if (seat == null || lease == null) {
                 return;
             }
@@ -200,7 +200,7 @@ public final class TaskBoard {
 
     private synchronized void review(List<Ticket> stranded) {
         long now = scheduler.nanoTime();
-        for (Seat seat : seats.values()) {
+        for (WorkerState seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
             }
@@ -208,7 +208,7 @@ public final class TaskBoard {
                 stranded.addAll(seat.reserved);
                 seat.reserved.clear();
             }
-            for (Seat.Lease lease : seat.leases.values()) {
+            for (WorkerState.Lease lease : seat.leases.values()) {
                 Ticket ticket = lease.ticket();
                 if (ticket.running < MAX_COPIES
                         && !ticket.queued
@@ -267,13 +267,13 @@ public final class TaskBoard {
         return shares.queue(lane).running();
     }
 
-    private Ticket release(Seat seat, long leaseId) {
+    private Ticket release(WorkerState seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
         shares.queue(ticket.group.lane).count(ticket, -1);
         return ticket;
     }
 
-    private Ticket giveUp(Seat seat, long leaseId) {
+    private Ticket giveUp(WorkerState seat, long leaseId) {
         Ticket ticket = release(seat, leaseId);
         if (ticket.bound) {
             seat.reserved.addFirst(ticket);
@@ -285,7 +285,7 @@ public final class TaskBoard {
 
     /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
     private void dispatch(Spread spread) {
-        for (Seat seat : seats.values()) {
+        for (WorkerState seat : seats.values()) {
             if (shares.nothingWaits()) {
                 return;
             }
@@ -293,7 +293,7 @@ public final class TaskBoard {
         }
     }
 
-    private void fill(Seat seat, Spread spread) {
+    private void fill(WorkerState seat, Spread spread) {
         long now = scheduler.nanoTime();
         CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
         if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
@@ -303,7 +303,7 @@ public final class TaskBoard {
         for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
             ticket.startedNanos = now;
             shares.queue(ticket.group.lane).count(ticket, 1);
-            seat.leases.put(nextLeaseId, new Seat.Lease(ticket, now));
+            seat.leases.put(nextLeaseId, new WorkerState.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);
         }
         if (!given.isEmpty()) {
@@ -311,7 +311,7 @@ public final class TaskBoard {
         }
     }
 
-    private @Nullable Ticket next(Seat seat, Spread spread) {
+    private @Nullable Ticket next(WorkerState seat, Spread spread) {
         return seat.takeReserved() instanceof Ticket reserved
                 ? reserved
                 : shares.next(

@@ -63,12 +63,12 @@ final class Closing {
         TableState state = table.known();
         Duration loadTime = Objects.requireNonNullElse(table.watch().loadTime(), Duration.ZERO);
         boolean needed = table.succession().leadership().isPresent()
-                ? Resting.mustStayOpen(state)
+                ? Hibernation.mustStayOpen(state)
                 : !state.leader().asleep()
                         && (state.leader().url().equals(host.url())
                                 || host.placement().keeps(state.id()));
         Duration patience =
-                Collections.max(List.of(loadTime.multipliedBy(IDLE_PER_LOAD_TIME), Resting.patienceFor(state)));
+                Collections.max(List.of(loadTime.multipliedBy(IDLE_PER_LOAD_TIME), Hibernation.patienceFor(state)));
         return !needed && idle.compareTo(patience) >= 0;
     }
 
@@ -80,7 +80,7 @@ final class Closing {
             }
             return;
         }
-        Resting resting = new Resting(host, table.timeline());
+        Hibernation resting = new Hibernation(host, table.timeline());
         TableState before = table.known();
         if (resting.awaitsClientFiles(before)) {
             notBeforeNanos = scheduler.nanoTime() + PAUSE_FOR_CLIENT_FILES.toNanos();
@@ -91,7 +91,7 @@ final class Closing {
         // A round of compaction is bounded, so one that did something may have left more.
         boolean compacted = after.history().tailMap(before.instant(), false).values().stream()
                 .anyMatch(event -> event.kind() == Event.Kind.COMPACT);
-        if (!compacted && !Resting.mustStayOpen(after) && table.usage().closeUnlessUsedSince(uses)) {
+        if (!compacted && !Hibernation.mustStayOpen(after) && table.usage().closeUnlessUsedSince(uses)) {
             try {
                 resting.leave(leading.get().term(), tidied);
             } finally {

@@ -7,8 +7,8 @@ import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.WakeSchedule;
 
 /** What all the tables on one server share. */
 record Host(
@@ -23,9 +23,9 @@ record Host(
         Lifetime lifetime,
         Candidacy candidacy,
         Placement placement,
-        Naming naming) {
-    Agenda agenda() {
-        return new Agenda(node.store());
+        LiveNameSync naming) {
+    WakeSchedule agenda() {
+        return new WakeSchedule(node.store());
     }
 
     TableLog logOf(String tableId) {

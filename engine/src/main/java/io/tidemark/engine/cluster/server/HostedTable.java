@@ -19,7 +19,7 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
-import io.tidemark.store.health.Ailment;
+import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Timeline;
@@ -48,10 +48,10 @@ final class HostedTable implements TableSource {
     private final Scheduler scheduler;
     private final String id;
     private final Timeline timeline;
-    private final Succession succession;
+    private final TakeoverPolicy succession;
     private final HostedTables tables;
     private final Usage usage;
-    private final Summons summons;
+    private final WakeRequest summons;
     private final TableWatch watch;
     private final Closing closing;
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -67,9 +67,9 @@ final class HostedTable implements TableSource {
         this.scheduler = host.node().scheduler();
         this.id = id;
         this.timeline = new Timeline(host.logOf(id), scheduler, changes -> reader().expect(changes));
-        this.succession = new Succession(host, timeline);
+        this.succession = new TakeoverPolicy(host, timeline);
         this.usage = new Usage(scheduler);
-        this.summons = new Summons(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
+        this.summons = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, timeline, succession, summons);
         this.closing = new Closing(host, this);
         this.source = new SourceView(this, scheduler);
@@ -86,7 +86,7 @@ final class HostedTable implements TableSource {
                             WARMING_INTERVAL,
                             () -> reader().keepWarm());
             host.lifetime()
-                    .repeatWhile(() -> !released, "Following table " + id, Succession.PING_INTERVAL, this::follow);
+                    .repeatWhile(() -> !released, "Following table " + id, TakeoverPolicy.PING_INTERVAL, this::follow);
         }
         return this;
     }
@@ -119,7 +119,7 @@ final class HostedTable implements TableSource {
         return usage;
     }
 
-    Summons summons() {
+    WakeRequest summons() {
         return summons;
     }
 
@@ -135,7 +135,7 @@ final class HostedTable implements TableSource {
         return timeline;
     }
 
-    Succession succession() {
+    TakeoverPolicy succession() {
         return succession;
     }
 
@@ -239,7 +239,7 @@ final class HostedTable implements TableSource {
 
     /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
     private long repeat(Command command, @Nullable TableState atArrival, Caller caller) {
-        Copies copies = new Copies(command, atArrival, timeline, caller);
+        CommandAttempts copies = new CommandAttempts(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive()
@@ -260,11 +260,11 @@ final class HostedTable implements TableSource {
     }
 
     /** A command that may take hours does not wait that long for a store that is full or gone. */
-    private Optional<Ailment> outage(long startNanos) {
+    private Optional<StoreTrouble> outage(long startNanos) {
         return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0
                 ? Optional.empty()
                 : host.node().store().health().ailments().stream()
-                        .filter(Ailment::crippling)
+                        .filter(StoreTrouble::crippling)
                         .findFirst();
     }
 
@@ -285,9 +285,9 @@ final class HostedTable implements TableSource {
     }
 
     long executeHere(Command command, @Nullable String author) {
-        Leadership leadership = succession.leadership().orElseThrow(Succession::notLeading);
+        Leadership leadership = succession.leadership().orElseThrow(TakeoverPolicy::notLeading);
         if (!usage.beginCommand()) {
-            throw Succession.notLeading();
+            throw TakeoverPolicy.notLeading();
         }
         try {
             return Author.actingAs(author, () -> command.run(leadership));
@@ -310,7 +310,7 @@ final class HostedTable implements TableSource {
             summons.callHome();
             // Another server may have woken it, or be about to.
             timeline.fresh();
-            throw Succession.notLeading();
+            throw TakeoverPolicy.notLeading();
         }
         boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
         String author = Author.current();

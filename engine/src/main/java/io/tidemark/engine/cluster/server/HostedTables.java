@@ -1,6 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.log.Agenda;
+import io.tidemark.timeline.log.WakeSchedule;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -22,7 +22,7 @@ final class HostedTables {
     private final Host host;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
     private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
-    private final Deque<Agenda.Entry> due = new ArrayDeque<>();
+    private final Deque<WakeSchedule.Entry> due = new ArrayDeque<>();
 
     HostedTables(Host host) {
         this.host = host;
@@ -53,7 +53,7 @@ final class HostedTables {
     }
 
     HostedTable alreadyHosted(String id) {
-        return Optional.ofNullable(byId.get(id)).orElseThrow(Succession::notLeading);
+        return Optional.ofNullable(byId.get(id)).orElseThrow(TakeoverPolicy::notLeading);
     }
 
     void named(String name, String id) {
@@ -76,7 +76,7 @@ final class HostedTables {
     List<HostedTable> readAgenda() {
         host.naming().enterOlderTables();
         long now = host.node().scheduler().nowMillis();
-        List<Agenda.Entry> mine = host.agenda().current().stream()
+        List<WakeSchedule.Entry> mine = host.agenda().current().stream()
                 .filter(entry -> entry.dueMillis() <= now)
                 .filter(entry -> entry.dueMillis() == 0
                         ? host.placement().keeps(entry.tableId())
@@ -113,7 +113,7 @@ final class HostedTables {
 
     private List<HostedTable> visit(long mostOpenings) {
         Deque<HostedTable> opened = new ArrayDeque<>();
-        while (opened.size() < mostOpenings && nextDue() instanceof Agenda.Entry entry) {
+        while (opened.size() < mostOpenings && nextDue() instanceof WakeSchedule.Entry entry) {
             boolean wasOpen = byId.containsKey(entry.tableId());
             HostedTable table = open(entry.tableId());
             table.watch().visit(entry);
@@ -124,7 +124,7 @@ final class HostedTables {
         return List.copyOf(opened);
     }
 
-    private Agenda.@Nullable Entry nextDue() {
+    private WakeSchedule.@Nullable Entry nextDue() {
         synchronized (due) {
             return due.poll();
         }

@@ -40,7 +40,7 @@ public final class Server implements AutoCloseable {
     private final Host host;
     private final ServerDirectory directory;
     private final HostedTables tables;
-    private final Fitness fitness;
+    private final StepDownPolicy fitness;
     private final TableMaker maker;
 
     public Server(NodeContext node, String url, ImportPolicy imports) {
@@ -61,9 +61,9 @@ public final class Server implements AutoCloseable {
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
-                new Naming(node));
+                new LiveNameSync(node));
         this.tables = new HostedTables(host);
-        this.fitness = new Fitness(host, tables);
+        this.fitness = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
@@ -78,7 +78,7 @@ public final class Server implements AutoCloseable {
                 directory.add(host.url());
             }
         });
-        host.lifetime().repeat("Judging the stores", Fitness.INTERVAL, fitness::review);
+        host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, fitness::review);
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
         host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
@@ -101,7 +101,7 @@ public final class Server implements AutoCloseable {
         return createTable(vacancy(definition.name(), Caller.PRESENT), definition);
     }
 
-    public TableState createTable(Vacancy vacancy, TableDefinition definition) {
+    public TableState createTable(FreeName vacancy, TableDefinition definition) {
         String id = host.node().scheduler().uniqueName();
         return createTable(
                 vacancy,
@@ -110,12 +110,12 @@ public final class Server implements AutoCloseable {
     }
 
     /** The table gets its name only after the commands have run, so nobody sees it half made. */
-    public TableState createTable(Vacancy vacancy, TableHeader header, List<Command> first) {
+    public TableState createTable(FreeName vacancy, TableHeader header, List<Command> first) {
         return maker.create(vacancy, header, first);
     }
 
     /** Throws {@code exists} if a table has the name. */
-    public Vacancy vacancy(String name, Caller caller) {
+    public FreeName vacancy(String name, Caller caller) {
         return maker.vacancy(name, caller);
     }
 
@@ -263,7 +263,7 @@ public final class Server implements AutoCloseable {
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
-                host.board().report(SecondLook.at(report, host.node().store()));
+                host.board().report(MissingFileCheck.at(report, host.node().store()));
                 yield true;
             }
         }));

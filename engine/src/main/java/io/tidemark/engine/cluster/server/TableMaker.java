@@ -2,12 +2,12 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cleanup.Remains;
+import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.command.Command;
-import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -15,13 +15,13 @@ import java.util.Optional;
 
 /** Makes tables. One gets its name only after its first commands have run, so nobody sees it half made. */
 record TableMaker(Host host, HostedTables tables) {
-    Vacancy vacancy(String name, Caller caller) {
-        Vacancy vacancy = new Vacancy(nextGeneration(name));
+    FreeName vacancy(String name, Caller caller) {
+        FreeName vacancy = new FreeName(nextGeneration(name));
         caller.checkWaiting();
         return vacancy;
     }
 
-    TableState create(Vacancy vacancy, TableHeader header, List<Command> first) {
+    TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
         String name = header.name();
         TableLog log = host.logOf(header.id());
         // An Iceberg client brings the id that it was given, and may bring it twice.
@@ -32,7 +32,8 @@ record TableMaker(Host host, HostedTables tables) {
         TableState empty = log.create(
                         header.atLevel(host.placement().membership().agreedLevel()), now)
                 .state();
-        host.agenda().add(new Agenda.Entry(now + Resting.pauseFor(empty).toMillis(), 0, header.id()));
+        host.agenda()
+                .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
         HostedTable table = tables.hosted(header.id());
         // A server with nothing to sequence spares the first commit a takeover. Other tables wake at their homes.
         if (tables.all().stream()
@@ -67,7 +68,7 @@ record TableMaker(Host host, HostedTables tables) {
             host.naming().list(timeline);
             throw exists(name);
         }
-        new Remains(host.node().store(), timeline).delete();
+        new DroppedTableObjects(host.node().store(), timeline).delete();
         return previous.get().generation() + 1;
     }
 

@@ -1,11 +1,11 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.cleanup.Remains;
+import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.change.LevelRaised;
-import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -20,8 +20,8 @@ final class TableWatch {
     private final Host host;
     private final Scheduler scheduler;
     private final Timeline timeline;
-    private final Succession succession;
-    private final Summons summons;
+    private final TakeoverPolicy succession;
+    private final WakeRequest summons;
     private final HostedTables tables;
     private volatile @Nullable Duration loadTime;
     private volatile long confirmedNanos;
@@ -31,7 +31,7 @@ final class TableWatch {
     private volatile boolean visited;
     private volatile boolean nameChecked;
 
-    TableWatch(Host host, HostedTables tables, Timeline timeline, Succession succession, Summons summons) {
+    TableWatch(Host host, HostedTables tables, Timeline timeline, TakeoverPolicy succession, WakeRequest summons) {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.tables = tables;
@@ -47,7 +47,7 @@ final class TableWatch {
         return loadTime;
     }
 
-    void visit(Agenda.Entry due) {
+    void visit(WakeSchedule.Entry due) {
         agendaRank = Math.max(agendaRank, due.rank());
         visited = true;
         TableState state = timeline.loaded() ? timeline.known().state() : null;
@@ -76,7 +76,7 @@ final class TableWatch {
     TableState recent() {
         TableState known = timeline.known().state();
         long now = scheduler.nanoTime();
-        if (!known.leader().asleep() || now - confirmedNanos < Succession.PING_INTERVAL.toNanos()) {
+        if (!known.leader().asleep() || now - confirmedNanos < TakeoverPolicy.PING_INTERVAL.toNanos()) {
             return known;
         }
         TableState fresh = timeline.fresh().state();
@@ -108,7 +108,7 @@ final class TableWatch {
         if (summons.ownTurn()) {
             // Before the fence, so that whatever happens next, other servers will look after the table.
             if (announcedEpoch != leader.epoch()) {
-                host.agenda().add(Agenda.Entry.awake(leader.epoch(), state.id()));
+                host.agenda().add(WakeSchedule.Entry.awake(leader.epoch(), state.id()));
                 announcedEpoch = leader.epoch();
             }
             succession.watch();
@@ -128,11 +128,11 @@ final class TableWatch {
     private void purge(TableState state) {
         succession.resign();
         host.naming().unlist(state);
-        new Remains(host.node().store(), timeline).delete();
+        new DroppedTableObjects(host.node().store(), timeline).delete();
         long done = Math.max(0, agendaRank - state.instant()) + 1;
         if (done < PURGES) {
             long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << (done - 1));
-            host.agenda().add(new Agenda.Entry(due, state.instant() + done, state.id()));
+            host.agenda().add(new WakeSchedule.Entry(due, state.instant() + done, state.id()));
         } else {
             host.agenda().forget(state.id());
         }

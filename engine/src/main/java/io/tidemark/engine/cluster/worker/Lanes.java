@@ -6,7 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.isolation.LimitedStore;
-import io.tidemark.engine.isolation.Standstill;
+import io.tidemark.engine.isolation.YieldingScheduler;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.Map;
@@ -22,8 +22,8 @@ final class Lanes {
 
     private record Flow(int commitsPerSecond, long untilNanos) {}
 
-    private final Standstill standstill;
-    private final Standstill ofRequests;
+    private final YieldingScheduler standstill;
+    private final YieldingScheduler ofRequests;
     private final NodeContext quick;
     private final NodeContext read;
     private final NodeContext upkeep;
@@ -32,8 +32,8 @@ final class Lanes {
     private volatile long behindUntilNanos;
 
     Lanes(NodeContext node, Scheduler forTasks) {
-        standstill = new Standstill(forTasks);
-        ofRequests = new Standstill(forTasks);
+        standstill = new YieldingScheduler(forTasks);
+        ofRequests = new YieldingScheduler(forTasks);
         behindUntilNanos = standstill.nanoTime();
         // Each lane has limits of its own, so it never waits behind another's requests.
         quick = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));

@@ -23,10 +23,10 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.log.Agenda;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -74,8 +74,8 @@ class ManyTablesTest {
         eventually(
                 () -> tables.stream().allMatch(table -> stored(table).leader().resting()));
         eventually(() -> first.knownTables().isEmpty() && second.knownTables().isEmpty());
-        eventually(() -> new Agenda(store).current().stream().allMatch(entry -> entry.dueMillis() > 0));
-        assertThat(new Agenda(store).current()).hasSize(tables.size());
+        eventually(() -> new WakeSchedule(store).current().stream().allMatch(entry -> entry.dueMillis() > 0));
+        assertThat(new WakeSchedule(store).current()).hasSize(tables.size());
 
         listed.clear();
         assertThat(second.tableNames())
@@ -124,7 +124,7 @@ class ManyTablesTest {
         Timeline stale = new Timeline(new TableLog(store, table.id()), scheduler);
         stale.fresh();
         server.dropTable(table, false, Caller.PRESENT);
-        assertThat(new Naming(context()).list(stale)).isFalse();
+        assertThat(new LiveNameSync(context()).list(stale)).isFalse();
         assertThat(server.tableNames()).isEmpty();
     }
 
@@ -147,8 +147,8 @@ class ManyTablesTest {
                 .filter(location -> location.contains("@"))
                 .toList());
         assertThat(startServer("b").tableNames()).containsExactly("kept");
-        assertThat(new Agenda(store).current())
-                .extracting(Agenda.Entry::tableId)
+        assertThat(new WakeSchedule(store).current())
+                .extracting(WakeSchedule.Entry::tableId)
                 .contains(kept.id());
     }
 

@@ -116,7 +116,7 @@ class ServerTest {
 
         restarted.openTables();
         restarted.warmUp();
-        scheduler.sleep(Succession.PING_INTERVAL.multipliedBy(3));
+        scheduler.sleep(TakeoverPolicy.PING_INTERVAL.multipliedBy(3));
         assertThat(restarted.sequences("t")).isFalse();
 
         restarted.start();
@@ -297,7 +297,7 @@ class ServerTest {
     @Test
     void aServerThatStallsWithANewTableDoesNotUndoADrop() {
         TableDefinition table = new TableDefinition("u", first.table("t").schema(), Retention.DEFAULT);
-        Vacancy atArrival = first.vacancy("u", Caller.PRESENT);
+        FreeName atArrival = first.vacancy("u", Caller.PRESENT);
         second.dropTable(second.createTable(table), false, Caller.PRESENT);
         assertThatThrownBy(() -> first.createTable(atArrival, table))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.EXISTS);

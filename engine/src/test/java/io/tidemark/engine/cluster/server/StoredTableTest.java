@@ -170,7 +170,7 @@ class StoredTableTest {
         };
     }
 
-    /** Builds the indexes after step 1, compacts after step 3 and settles after step 4, so that deaths are in all three places. */
+    /** Builds the indexes after step 1, compacts after step 3 and settles after step 4, so that deletes are in all three places. */
     private Properties make() {
         start();
         long century = Duration.ofDays(36_500).toSeconds();

@@ -240,7 +240,7 @@ class UpkeepTest {
                         .tailMap(Collections.max(earlier), false)
                         .values())
                 .singleElement()
-                .satisfies(run -> assertThat(run.deaths()).isEqualTo(1));
+                .satisfies(run -> assertThat(run.deletes()).isEqualTo(1));
         assertThat(scan(server)).isEqualTo(model);
     }
 
@@ -334,7 +334,7 @@ class UpkeepTest {
     }
 
     @Test
-    void aLongCompactionHoldsBackNoSettlingAndLosesNoDeath() {
+    void aLongCompactionHoldsBackNoSettlingAndLosesNoDelete() {
         Server server = startWithTwoIndexes();
         write(server);
         server.execute("t", new Compact(false));

@@ -1,0 +1,123 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.job.Term;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.SegmentReset;
+import io.tidemark.timeline.state.Backfill;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what a failed attempt at a build means. Failing an index is final, so it takes more than the word of the
+ * workers that happen to be there.
+ */
+final class BuildFailures {
+    private static final Logger LOG = LoggerFactory.getLogger(BuildFailures.class);
+    private static final int LEAST_ATTEMPTS = 3;
+
+    /** By then every running worker has found this server. */
+    private static final Duration PATIENCE_WITH_A_REFUSAL = Duration.ofSeconds(10);
+
+    /** By then a worker that was restarting is back. */
+    private static final Duration PATIENCE_WITH_THE_UNEXPLAINED = Duration.ofMinutes(1);
+
+    private record Progress(Backfill backfill, Optional<Long> oldestDebt) {}
+
+    private final Term term;
+    private final IndexSpec index;
+    private @Nullable Progress stuckAt;
+    private long stuckSinceNanos;
+    private int attempts;
+
+    BuildFailures(Term term, IndexSpec index) {
+        this.term = term;
+        this.index = index;
+    }
+
+    /** Fails the index, or prepares the next attempt. Throws what is to be logged. */
+    void meet(TidemarkException setback) {
+        if (setback instanceof DamagedObjectException damage) {
+            onDamage(damage);
+            return;
+        }
+        boolean lasting = switch (setback.code()) {
+            case INVALID, TOO_LARGE, UNAUTHORIZED -> stuckFor(PATIENCE_WITH_A_REFUSAL);
+            case INTERNAL -> stuckFor(PATIENCE_WITH_THE_UNEXPLAINED);
+            default -> {
+                stuckAt = null;
+                yield false;
+            }
+        };
+        if (lasting) {
+            fail(setback);
+        }
+        throw setback;
+    }
+
+    /** Faults with progress between them are unrelated, and don't add up. */
+    private boolean stuckFor(Duration patience) {
+        Index current = term.state().index(index.id());
+        Progress progress = new Progress(
+                current.backfill(), current.coverage().debt().stream().findFirst());
+        if (!progress.equals(stuckAt)) {
+            stuckAt = progress;
+            stuckSinceNanos = term.scheduler().nanoTime();
+            attempts = 0;
+        }
+        return ++attempts >= LEAST_ATTEMPTS
+                && term.scheduler().since(stuckSinceNanos).compareTo(patience) >= 0;
+    }
+
+    private void onDamage(DamagedObjectException damage) {
+        TableState state = term.confirmedState();
+        state.retainedFiles()
+                .map(DataFile::source)
+                .filter(file -> file.location().equals(damage.location()))
+                .findFirst()
+                .ifPresent(file -> confirm(file, damage));
+        for (Segment segment : state.index(index.id()).backfill().segments().values()) {
+            if (segment.pieceRuns().stream().anyMatch(piece -> IndexTasks.holds(piece, damage.location()))) {
+                LOG.warn("Sorting a segment again. {}", damage.getMessage());
+                term.record(new SegmentReset(index.id(), segment.fromId()));
+            }
+        }
+    }
+
+    /** Reads what the workers did: the indexed columns of one file. */
+    private void confirm(ParquetSource file, DamagedObjectException damage) {
+        try {
+            index.entries(term.node().parquet().open(file)).run(_ -> {});
+        } catch (TidemarkException here) {
+            if (here.code() == ErrorCode.UNAVAILABLE) {
+                throw here;
+            }
+            // Cleanup may have taken the file meanwhile.
+            if (term.confirmedState()
+                    .retainedFiles()
+                    .anyMatch(retained -> retained.source().equals(file))) {
+                fail(damage);
+            }
+            return;
+        }
+        term.lifetime().pause(PATIENCE_WITH_A_REFUSAL);
+        throw ErrorCode.UNAVAILABLE.error("The server can read a file that no worker can. " + damage.getMessage());
+    }
+
+    private void fail(TidemarkException cause) {
+        TableState state = term.state();
+        LOG.warn("Index {} of table {} failed: {}", state.index(index.id()).name(), state.name(), cause.getMessage());
+        term.record(new IndexFailed(index.id(), cause.getMessage()));
+    }
+}

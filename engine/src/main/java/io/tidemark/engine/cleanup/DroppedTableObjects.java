@@ -1,0 +1,34 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Timeline;
+import java.util.List;
+
+/**
+ * What a dropped table leaves on the store. Dropping is final, so any server may delete it.
+ */
+public final class DroppedTableObjects {
+    private final ObjectStore store;
+    private final Timeline timeline;
+
+    public DroppedTableObjects(ObjectStore store, Timeline timeline) {
+        this.store = store;
+        this.timeline = timeline;
+    }
+
+    public void delete() {
+        Head head = timeline.forgetDroppedContents();
+        if (!head.state().header().keepsFiles()) {
+            for (String folder :
+                    List.of(head.state().paths().root(), head.state().paths().incoming())) {
+                store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                        .map(ObjectInfo::location)
+                        .toList());
+            }
+        }
+        timeline.log().writeCheckpoint(head);
+        timeline.log().trimThrough(head.slot());
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import io.tidemark.engine.cluster.rpc.Failure;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether a worker is set aside, for failing a task that another then did. It gets only tasks that all others have
+ * failed, for twice as long each time. Guarded by the board.
+ */
+final class WorkerBackoff {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerBackoff.class);
+    private static final Duration FIRST_TIME = Duration.ofSeconds(10);
+    private static final int MOST_DOUBLINGS = 5;
+    private static final int TASKS_TO_BE_FORGIVEN = 16;
+
+    private final String worker;
+    private @Nullable String reason;
+    private long untilNanos;
+    private int doublings;
+    private int tasksSince;
+
+    WorkerBackoff(String worker) {
+        this.worker = worker;
+    }
+
+    void setAside(Failure failure, long nowNanos) {
+        if (isAside(nowNanos)) {
+            return;
+        }
+        Duration time = FIRST_TIME.multipliedBy(1L << doublings);
+        reason = failure.toException().getMessage();
+        untilNanos = nowNanos + time.toNanos();
+        doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
+        tasksSince = 0;
+        LOG.warn(
+                "Worker {} is set aside for {} s, as another did a task that it failed: {}",
+                worker,
+                time.toSeconds(),
+                reason);
+    }
+
+    void didTask() {
+        if (++tasksSince == TASKS_TO_BE_FORGIVEN) {
+            doublings = 0;
+        }
+    }
+
+    boolean isAside(long nowNanos) {
+        return reason != null && nowNanos - untilNanos < 0;
+    }
+
+    Optional<String> reason(long nowNanos) {
+        return Optional.ofNullable(isAside(nowNanos) ? reason : null);
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.engine.cluster.dispatch;
+
+import io.tidemark.engine.task.Lane;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a server knows of one worker. Guarded by the board. */
+final class WorkerState {
+    /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
+    private static final int LEAST_QUICK_TASKS = 2;
+
+    record Lease(Ticket ticket, long startNanos) {}
+
+    final Map<Long, Lease> leases = new LinkedHashMap<>();
+    /** The tasks that only this worker may run, until they are leased. */
+    final Deque<Ticket> reserved = new ArrayDeque<>();
+
+    final String worker;
+    final WorkerBackoff standing;
+    long sequence = -1;
+    int slots;
+
+    @Nullable
+    String url;
+
+    long heardNanos;
+    long restUntilNanos;
+    /** Writes read it without the board. */
+    volatile long toldToStandUntilNanos;
+
+    @Nullable
+    CompletableFuture<Map<Long, Ticket>> waitingPoll;
+
+    WorkerState(String worker, long nowNanos) {
+        this.worker = worker;
+        standing = new WorkerBackoff(worker);
+        restUntilNanos = nowNanos;
+        toldToStandUntilNanos = nowNanos;
+    }
+
+    boolean hasRoom(Lane lane) {
+        return lane.takesSlot()
+                ? busySlots() < slots
+                : leases.values().stream()
+                                .filter(lease -> lease.ticket().group.lane == lane)
+                                .count()
+                        < Math.max(LEAST_QUICK_TASKS, slots);
+    }
+
+    long busySlots() {
+        return leases.values().stream()
+                .filter(lease -> lease.ticket().group.lane.takesSlot())
+                .count();
+    }
+
+    boolean needsTelling(Duration standstill, long nowNanos) {
+        long toldNanos = Math.max(0, toldToStandUntilNanos - nowNanos);
+        return standstill.isZero() ? toldNanos > 0 : standstill.toNanos() > 2 * toldNanos;
+    }
+
+    /** The first of its own tasks for which it has room. */
+    @Nullable
+    Ticket takeReserved() {
+        reserved.removeIf(ticket -> ticket.result.isDone());
+        Ticket next = reserved.stream()
+                .filter(ticket -> hasRoom(ticket.group.lane))
+                .findFirst()
+                .orElse(null);
+        reserved.remove(next);
+        return next;
+    }
+
+    boolean runs(Ticket ticket) {
+        return leases.values().stream().anyMatch(lease -> lease.ticket() == ticket);
+    }
+}

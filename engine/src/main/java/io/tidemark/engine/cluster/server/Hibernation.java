@@ -1,0 +1,117 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.Rested;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** How a sequencer leaves an idle table: it does the upkeep that is due, and enters the time of the next in the agenda. */
+record Hibernation(Host host, Timeline timeline) {
+    private static final Duration SOONEST_VISIT = Duration.ofSeconds(10);
+    private static final Duration LATEST_VISIT = Duration.ofDays(1);
+    private static final Duration VISIT_AFTER_TROUBLE = Duration.ofMinutes(10);
+    /** Upkeep that depends on the clock is late by at most one part in this many of its period. */
+    private static final int VISITS_PER_PERIOD = 8;
+
+    private static final Duration LONGEST_RHYTHM = Duration.ofMinutes(2);
+    private static final int MISSED_BEATS = 3;
+
+    static boolean mustStayOpen(TableState state) {
+        return state.following() != null
+                || !state.pins().isEmpty()
+                || state.indexes().values().stream()
+                        .anyMatch(index ->
+                                index.building() || !index.coverage().merges().isEmpty());
+    }
+
+    /** A writer that commits every half minute should not pay for a takeover each time. */
+    static Duration patienceFor(TableState state) {
+        List<Event> last = work(state)
+                .filter(event -> event.kind() == Event.Kind.COMMIT)
+                .limit(2)
+                .toList();
+        Duration gap = Duration.ofMillis(
+                last.size() < 2
+                        ? 0
+                        : last.getFirst().timeMillis() - last.getLast().timeMillis());
+        return gap.compareTo(LONGEST_RHYTHM) > 0 ? Duration.ZERO : gap.multipliedBy(MISSED_BEATS);
+    }
+
+    /** The time to the next visit of a table whose upkeep has just been done. */
+    static Duration pauseFor(TableState state) {
+        Retention retention = state.header().retention();
+        long seconds = Math.min(retention.requestSeconds(), retention.eraseSeconds()) / VISITS_PER_PERIOD;
+        if (work(state)
+                .findFirst()
+                .filter(last -> last.instant() > state.horizon())
+                .isPresent()) {
+            seconds = Math.min(seconds, retention.instantSeconds() + SOONEST_VISIT.toSeconds());
+        }
+        return Duration.ofSeconds(Math.clamp(seconds, SOONEST_VISIT.toSeconds(), LATEST_VISIT.toSeconds()));
+    }
+
+    /** Returns false if the upkeep could not be done. */
+    boolean tidy(Leadership leadership) {
+        Term term = leadership.term();
+        return host.board().slots() > 0
+                && term.lifetime().attempt("Tidying table " + term.state().name(), () -> {
+                    leadership.jobs().compact(Effort.BACKGROUND);
+                    leadership.jobs().clean(term.state().header().retention(), Long.MAX_VALUE, Effort.BACKGROUND);
+                    term.confirmedState();
+                });
+    }
+
+    /** Cleanup times an Iceberg client's abandoned files in its own memory, so the table waits with them. */
+    boolean awaitsClientFiles(TableState state) {
+        return host.node().store().list(state.paths().incoming(), Integer.MAX_VALUE).stream()
+                .anyMatch(file -> state.ledger().canStillCommit(file.location()));
+    }
+
+    /** The record comes first. After a crash in between, the agenda still has the table as awake. */
+    void leave(Term term, boolean tidied) {
+        TableState state = term.record(new Rested()).state();
+        term.sequencer().close();
+        long now = term.scheduler().nowMillis();
+        Duration pause = pauseFor(state);
+        boolean indebted = state.indexes().values().stream()
+                .anyMatch(index -> !index.coverage().debt().isEmpty());
+        if ((!tidied || indebted) && pause.compareTo(VISIT_AFTER_TROUBLE) > 0) {
+            pause = VISIT_AFTER_TROUBLE;
+        }
+        long visit = Math.min(now + pause.toMillis(), nextErasure(state, now));
+        // The log holds index values, and no sequencer will be there to trim it.
+        Head head = timeline.known();
+        timeline.log().writeCheckpoint(head);
+        timeline.log().trimThrough(head.slot());
+        host.agenda().add(new WakeSchedule.Entry(visit, state.instant(), state.id()));
+    }
+
+    /** The next time by which a file with dead rows must be rewritten. */
+    private static long nextErasure(TableState state, long nowMillis) {
+        return state.filesAt(state.instant())
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .mapToLong(vector ->
+                        vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000)
+                .filter(deadline -> deadline > nowMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Latest first, without the comings and goings of sequencers. */
+    private static Stream<Event> work(TableState state) {
+        return state.history().descendingMap().values().stream()
+                .filter(event -> event.kind() != Event.Kind.FENCE && event.kind() != Event.Kind.REST);
+    }
+}

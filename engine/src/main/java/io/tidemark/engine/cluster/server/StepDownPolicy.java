@@ -1,0 +1,108 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.store.health.StoreHealth;
+import io.tidemark.store.health.StoreTrouble;
+import io.tidemark.timeline.state.Leader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands a server down while a store fails it, or keeps it waiting, and serves another server well. If the store treats
+ * all alike, a takeover would gain nothing. Only a well server vouches for itself, so they never all stand down.
+ */
+final class StepDownPolicy {
+    static final Duration INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(StepDownPolicy.class);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A server that has stood down sends few requests, and could seem well again before another has taken over. */
+    private static final Duration MEMORY = Duration.ofSeconds(10);
+
+    private final Host host;
+    private final HostedTables tables;
+    private final Scheduler scheduler;
+    private final StoreHealth health;
+    private List<StoreTrouble> recent = List.of();
+    private long ailedNanos;
+
+    StepDownPolicy(Host host, HostedTables tables) {
+        this.host = host;
+        this.tables = tables;
+        this.scheduler = host.node().scheduler();
+        this.health = host.node().store().health();
+    }
+
+    /** Called again and again by one thread. */
+    void review() {
+        List<StoreTrouble> now = health.ailments();
+        if (!now.isEmpty()) {
+            recent = now;
+            ailedNanos = scheduler.nanoTime();
+        } else if (scheduler.since(ailedNanos).compareTo(MEMORY) > 0) {
+            recent = List.of();
+        }
+        Optional<String> fitter = Optional.empty();
+        try {
+            fitter = recent.stream().allMatch(this::passesTheProbe) ? fitter : findFitter();
+        } finally {
+            String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
+                    .orElse(null);
+            if (reason != null && host.candidacy().unfitness().isEmpty()) {
+                LOG.warn("This server gives up its tables. {}", reason);
+            }
+            host.candidacy().setUnfitness(reason);
+        }
+        fitter.ifPresent(this::offerTables);
+    }
+
+    /** The reply to {@link Message.TryStores}. */
+    boolean canUse(List<Integer> stores) {
+        return host.candidacy().stands()
+                && health.ailments().isEmpty()
+                && stores.stream().allMatch(health::isQuick);
+    }
+
+    /** One overloaded store of several is slow for whoever uses it most, so this server takes the same test as the others. */
+    private boolean passesTheProbe(StoreTrouble ailment) {
+        return !ailment.failing() && !ailment.vital() && health.isQuick(ailment.store());
+    }
+
+    private Optional<String> findFitter() {
+        Message question =
+                new Message.TryStores(recent.stream().map(StoreTrouble::store).toList());
+        List<String> others = new ServerDirectory(host.node().store())
+                .urls().stream().filter(url -> !url.equals(host.url())).toList();
+        return scheduler.map(others, others.size(), url -> Optional.of(url).filter(_ -> agrees(url, question))).stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /** The other server may not have these tables open, and would not notice that nobody sequences them. */
+    private void offerTables(String url) {
+        for (HostedTable table : tables.all()) {
+            if (table.timeline().loaded() && !table.dropped()) {
+                Leader leader = table.known().leader();
+                if (leader.asleep() ? table.summons().pending() : leader.url().equals(host.url())) {
+                    scheduler.fork(
+                            () -> agrees(url, new Message.Wake(table.known().id())));
+                }
+            }
+        }
+    }
+
+    private boolean agrees(String url, Message message) {
+        try {
+            return message.send(host.node().transport(), url, CALL_TIMEOUT, Boolean.class);
+        } catch (TidemarkException away) {
+            return false;
+        }
+    }
+}

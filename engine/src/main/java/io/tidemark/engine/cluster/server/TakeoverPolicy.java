@@ -1,0 +1,199 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Sequencer;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Leader;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this server tries to become a table's sequencer. That only affects speed: the fence decides who is one.
+ */
+final class TakeoverPolicy {
+    static final Duration PING_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(TakeoverPolicy.class);
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration SILENCE = Duration.ofMillis(1250);
+    /** A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. */
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(8);
+    /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
+    private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
+    /** By then a server that is able to has taken over. */
+    private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
+    /** A single miss may be this server's own pause. */
+    private static final int MISSES = 2;
+
+    private static final int FENCE_TRIES = 4;
+    private static final int HAND_OVER_TRIES = 3;
+    private static final int MOST_DOUBLINGS = 4;
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
+    private final Host host;
+    private final Timeline timeline;
+    private volatile @Nullable Leadership leadership;
+    private volatile long ownEpoch = -1;
+    private long watchedEpoch = -1;
+    private long heardNanos;
+    private volatile long repliedNanos;
+    private volatile @Nullable Long vouchedNanos;
+    private int misses;
+    private long slotAtLastMiss;
+    // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
+    private int unansweredTakeovers;
+
+    TakeoverPolicy(Host host, Timeline timeline) {
+        this.host = host;
+        this.timeline = timeline;
+    }
+
+    Optional<Leadership> leadership() {
+        return Optional.ofNullable(leadership)
+                .filter(own -> own.term().lifetime().alive());
+    }
+
+    /** The reply to a ping. A sequencer that cannot write is as good as none. */
+    long vouch() {
+        return leadership()
+                .map(own -> own.term().sequencer())
+                .filter(sequencer -> sequencer.stalledFor().compareTo(LONGEST_STALL) < 0)
+                .orElseThrow(TakeoverPolicy::notLeading)
+                .state()
+                .instant();
+    }
+
+    /** Whether another server has lately answered as the sequencer. */
+    boolean ledElsewhere() {
+        return vouchedNanos instanceof Long nanos
+                && host.node().scheduler().since(nanos).compareTo(LONGEST_SUCCESSION) < 0;
+    }
+
+    static TidemarkException notLeading() {
+        return ErrorCode.UNAVAILABLE.error("The table is changing its sequencer");
+    }
+
+    void resign() {
+        leadership().ifPresent(own -> own.term().sequencer().close());
+    }
+
+    /** Says in the log that the table has no sequencer, so that the next need not wait for this one's silence. */
+    void handOver() {
+        resign();
+        // The last batch may still be on its way to the same slot.
+        for (int tries = 0; tries < HAND_OVER_TRIES && ownEpoch >= 0 && namesThisTerm(timeline.known()); tries++) {
+            host.lifetime().attempt("Handing over a table", () -> {
+                Head end = timeline.freshAndWhole();
+                if (namesThisTerm(end)) {
+                    Sequencer.takeOver(timeline, host.node().scheduler(), end, "")
+                            .close();
+                }
+            });
+        }
+    }
+
+    private boolean namesThisTerm(Head head) {
+        return head.state().leader().epoch() == ownEpoch
+                && !head.state().header().dropped();
+    }
+
+    /** Called again and again by one thread. */
+    void watch() {
+        Leader leader = timeline.known().state().leader();
+        if (leader.epoch() == ownEpoch
+                && leadership().isPresent()
+                && host.candidacy().unfitness().isEmpty()) {
+            return;
+        }
+        resign();
+        Scheduler scheduler = host.node().scheduler();
+        if (leader.epoch() != watchedEpoch) {
+            watchedEpoch = leader.epoch();
+            heardNanos = scheduler.nanoTime();
+            repliedNanos = heardNanos;
+            misses = 0;
+        }
+        boolean vacant = leader.url().isEmpty() || leader.url().equals(host.url());
+        if (!vacant && ping(leader)) {
+            return;
+        }
+        Head end = timeline.freshAndWhole();
+        Duration patience = SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS));
+        Duration silence = scheduler.since(heardNanos);
+        boolean busy =
+                end.slot() > slotAtLastMiss && scheduler.since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+        slotAtLastMiss = end.slot();
+        boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
+        boolean handedOver =
+                end.state().leader().url().isEmpty() && !end.state().leader().resting();
+        boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
+        if (due && host.candidacy().stands() && !end.state().header().dropped()) {
+            takeOver(end);
+            unansweredTakeovers += vacant || handedOver ? 0 : 1;
+        }
+    }
+
+    private boolean ping(Leader leader) {
+        Scheduler scheduler = host.node().scheduler();
+        CompletableFuture<Long> reply = scheduler.fork(() -> {
+            long instant = new Message.Ping(timeline.known().state().id())
+                    .send(host.node().transport(), leader.url(), LATEST_REPLY, Long.class);
+            repliedNanos = scheduler.nanoTime();
+            return instant;
+        });
+        if (!scheduler.awaitDone(reply, PING_TIMEOUT) || reply.isCompletedExceptionally()) {
+            misses++;
+            return false;
+        }
+        heardNanos = scheduler.nanoTime();
+        vouchedNanos = heardNanos;
+        misses = 0;
+        unansweredTakeovers = 0;
+        timeline.reach(scheduler.await(reply));
+        return true;
+    }
+
+    /** A sequencer that still writes wins most races for the next slot. */
+    private Sequencer fence(Head first) {
+        Head end = first;
+        for (int tries = 1; ; tries++) {
+            try {
+                return Sequencer.takeOver(timeline, host.node().scheduler(), end, host.url());
+            } catch (TidemarkException lost) {
+                end = timeline.freshAndWhole();
+                if (tries == FENCE_TRIES
+                        || !end.state().leader().equals(first.state().leader())) {
+                    throw lost;
+                }
+            }
+        }
+    }
+
+    private void takeOver(Head end) {
+        Scheduler scheduler = host.node().scheduler();
+        Sequencer sequencer = fence(end);
+        ownEpoch = sequencer.state().leader().epoch();
+        leadership = Leadership.begin(
+                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
+                timeline,
+                host.writes(),
+                host.imports(),
+                host.hashes(),
+                host.entries());
+        LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
+        if (!host.lifetime().alive()) {
+            resign();
+        }
+    }
+}

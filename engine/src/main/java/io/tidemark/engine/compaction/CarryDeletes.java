@@ -1,0 +1,57 @@
+package io.tidemark.engine.compaction;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the vector of a compaction's output: the deletes that its inputs have had, beyond those that it left out. So the output
+ * is settled as far as any other file, however long it took to write.
+ *
+ * @param read the inputs as they were read
+ * @param now the same as they are now
+ */
+@JsonTypeName("CarryDeaths")
+public record CarryDeletes(
+        List<Column> keyColumns, List<DataFile> read, List<DataFile> now, LoggedDeletes log, Output output)
+        implements Task<CarryDeletes.Done> {
+    record Done(@Nullable VectorRef vector) {}
+
+    @Override
+    public Done run(NodeContext node) {
+        Readers readers = Readers.of(node);
+        List<DeletionVector> leftOut = readers.vectorsOf(read);
+        List<DeletionVector> dead = new Liveness(readers, keyColumns, log).vectors(now);
+        DeletionVector.Builder carried = new DeletionVector.Builder();
+        int start = 0;
+        for (int i = 0; i < read.size(); i++) {
+            carried.addMoved(dead.get(i), leftOut.get(i), start);
+            start += read.get(i).rows() - leftOut.get(i).size();
+        }
+        DeletionVector vector = carried.build();
+        if (vector.size() == 0) {
+            return new Done(null);
+        }
+        VectorPack pack = new VectorPack(output.names(node, "vectors").get());
+        Slice slice = pack.add(vector);
+        pack.write(node.store());
+        return new Done(log.refer(slice, vector));
+    }
+
+    @Override
+    public Class<Done> resultType() {
+        return Done.class;
+    }
+}

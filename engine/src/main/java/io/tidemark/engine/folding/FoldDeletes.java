@@ -1,0 +1,46 @@
+package io.tidemark.engine.folding;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Confirms the logged deletes of some files up to an instant, and writes the vectors that grow by them into one object. */
+@JsonTypeName("FoldDeaths")
+public record FoldDeletes(List<Column> keyColumns, List<DataFile> files, LoggedDeletes log, Output output)
+        implements Task<FoldDeletes.Vectors> {
+    record Vectors(Map<Long, VectorRef> byFile) {}
+
+    @Override
+    public Vectors run(NodeContext node) {
+        List<DeletionVector> vectors = new Liveness(Readers.of(node), keyColumns, log).vectors(files);
+        VectorPack pack = new VectorPack(output.names(node, "vectors").get());
+        Map<Long, VectorRef> grown = new TreeMap<>();
+        for (int i = 0; i < files.size(); i++) {
+            DeletionVector vector = vectors.get(i);
+            if (vector.size() > files.get(i).deadRows()) {
+                grown.put(files.get(i).id(), log.refer(pack.add(vector), vector));
+            }
+        }
+        if (!grown.isEmpty()) {
+            pack.write(node.store());
+        }
+        return new Vectors(grown);
+    }
+
+    @Override
+    public Class<Vectors> resultType() {
+        return Vectors.class;
+    }
+}

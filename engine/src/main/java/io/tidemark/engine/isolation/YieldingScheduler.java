@@ -1,0 +1,98 @@
+package io.tidemark.engine.isolation;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The scheduler of background work. A thread that {@linkplain #giveWay gives way} waits while a write is in flight. */
+public final class YieldingScheduler implements Scheduler {
+    /** A server stops its workers for at most half of the time, but the stops of several servers add up. */
+    private static final double MOST_SHARE_OF_TIME = 0.75;
+
+    private static final double LEAST_SHARE_TO_EXPECT_MORE = 0.01;
+    private static final long OFFER_GAP_NANOS = Duration.ofMillis(1).toNanos() / 4;
+
+    private record Stop(long untilNanos, CompletableFuture<Boolean> lifted) {}
+
+    private final Scheduler inner;
+    private final Map<String, Stop> stops = new ConcurrentSkipListMap<>();
+    private final BusyShare stopped;
+    private final ThreadLocal<long[]> offeredNanos = ThreadLocal.withInitial(() -> new long[] {nanoTime()});
+    private volatile boolean expectsStops;
+
+    public YieldingScheduler(Scheduler inner) {
+        this.inner = inner;
+        this.stopped = new BusyShare(inner.nanoTime());
+    }
+
+    /** Replaces that server's last word. A stop ends by itself, so a lost message costs little. */
+    public synchronized void set(String server, Duration length) {
+        long now = nanoTime();
+        Stop replaced = length.isPositive() && stopped.value(now) <= MOST_SHARE_OF_TIME
+                ? stops.put(server, new Stop(now + length.toNanos(), new CompletableFuture<>()))
+                : stops.remove(server);
+        long leftNanos = stops.values().stream()
+                .mapToLong(stop -> stop.untilNanos() - now)
+                .max()
+                .orElse(0);
+        stopped.busyUntil(now + leftNanos, now);
+        expectsStops = stopped.value(now) > LEAST_SHARE_TO_EXPECT_MORE;
+        if (replaced != null) {
+            replaced.lifted().complete(true);
+        }
+    }
+
+    @Override
+    public void giveWay() {
+        // With every core busy, the threads that bring a stop would each wait for the end of a time slice.
+        if (expectsStops && nanoTime() - offeredNanos.get()[0] > OFFER_GAP_NANOS) {
+            inner.offerCore();
+            offeredNanos.get()[0] = nanoTime();
+        }
+        while (!stops.isEmpty()) {
+            stops.forEach((server, stop) -> {
+                awaitDone(stop.lifted(), Duration.ofNanos(Math.max(0, stop.untilNanos() - nanoTime())));
+                stops.remove(server, stop);
+            });
+        }
+    }
+
+    @Override
+    public long nowMillis() {
+        return inner.nowMillis();
+    }
+
+    @Override
+    public long nanoTime() {
+        return inner.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return inner.random();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> fork(Supplier<T> work) {
+        return inner.fork(work);
+    }
+
+    @Override
+    public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+        return inner.awaitDone(future, timeout);
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> work) {
+        return inner.inTurn(work);
+    }
+
+    @Override
+    public <T> T blocking(Supplier<T> call) {
+        return inner.blocking(call);
+    }
+}

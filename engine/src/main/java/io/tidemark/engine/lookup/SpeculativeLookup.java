@@ -1,0 +1,45 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.timeline.state.TableState;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uses the time that a store takes to confirm the end of the log: meanwhile one lookup begins on the state that is known
+ * already. That answer stands only if the confirmed state is the same one.
+ */
+final class SpeculativeLookup {
+    private static final Logger LOG = LoggerFactory.getLogger(SpeculativeLookup.class);
+
+    private record Early(long instant, Answer answer) {}
+
+    private final TableSource source;
+    private final Function<TableState, Answer> lookup;
+    private @Nullable Early early;
+
+    SpeculativeLookup(TableSource source, Function<TableState, Answer> lookup) {
+        this.source = source;
+        this.lookup = lookup;
+    }
+
+    /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
+    Answer answer(Predicate<TableState> worthwhile) {
+        TableState fresh = source.fresh(() -> begin(worthwhile));
+        return early != null && early.instant() == fresh.instant() ? early.answer() : lookup.apply(fresh);
+    }
+
+    private void begin(Predicate<TableState> worthwhile) {
+        try {
+            TableState known = source.known();
+            if (worthwhile.test(known)) {
+                early = new Early(known.instant(), lookup.apply(known));
+                var unused = early.answer().hasNext();
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("A head start failed; it fails again for the caller if the state is the latest", e);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Which worker keeps each range of a table's record-key index. Every sequencer works out the same from the same workers, and one
+ * that comes or goes moves few ranges.
+ */
+final class RangeOwners {
+    /** A table of this many rows has one range, and one of n times as many has the root of n: 32 for 30 billion. */
+    private static final int TASKS_OF_ROWS_IN_A_RANGE = 8;
+
+    private static final Duration SHUNNED_FOR = Duration.ofMinutes(1);
+
+    private record Choice(int range, String worker, long score) {}
+
+    /** Each keeper has at most about this share of a task's rows to catch up on. */
+    private static final int SHARE_OF_TASK_ROWS_UNSETTLED = 8;
+
+    private static final int MOST_KEEPERS_FOR_INGEST = 32;
+
+    private final Term term;
+    private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+
+    /** It never falls within a term, as other ranges need other copies. */
+    private volatile long keepersForIngest;
+
+    RangeOwners(Term term) {
+        this.term = term;
+    }
+
+    /** For each range its worker. */
+    List<String> choose(TableState state) {
+        failedAtNanos.values().removeIf(since -> term.scheduler().since(since).compareTo(SHUNNED_FOR) > 0);
+        List<String> all = term.board().workers();
+        if (all.isEmpty()) {
+            throw ErrorCode.UNAVAILABLE.error("No worker is left to settle table " + state.name());
+        }
+        List<String> sound = all.stream()
+                .filter(worker -> !failedAtNanos.containsKey(worker))
+                .toList();
+        long taskRows = term.settings().taskRows();
+        keepersForIngest = Math.clamp(
+                state.tail().keyCount() * SHARE_OF_TASK_ROWS_UNSETTLED / taskRows,
+                keepersForIngest,
+                MOST_KEEPERS_FOR_INGEST);
+        double keepersForRows = Math.sqrt((double) state.files().live().rows() / taskRows / TASKS_OF_ROWS_IN_A_RANGE);
+        return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound);
+    }
+
+    /** A failure may be the keeper's own, so any worker tries again. If the keeper has left, the next round chooses anew. */
+    <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
+        return job.run(task, group, keeper).exceptionallyCompose(failure -> {
+            if (failure.getCause() instanceof CancellationException
+                    || !term.board().workers().contains(keeper)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return job.run(task, group).thenApply(result -> {
+                failedAtNanos.put(keeper, term.scheduler().nanoTime());
+                return result;
+            });
+        });
+    }
+
+    /** The number of ranges is a power of two. */
+    private static List<String> assign(String table, double useful, List<String> workers) {
+        double wanted = Math.min(workers.size(), useful);
+        int ranges = Integer.highestOneBit((int) Math.max(1, wanted * 4 / 3));
+        List<Choice> choices = IntStream.range(0, ranges)
+                .boxed()
+                .flatMap(range -> workers.stream()
+                        .map(worker -> new Choice(
+                                range, worker, KeyHash.of((table + range + worker).getBytes(StandardCharsets.UTF_8)))))
+                .sorted(Comparator.comparingLong(Choice::score))
+                .toList();
+        String[] keepers = new String[ranges];
+        for (int left = ranges; left > 0; ) {
+            Set<String> busy = new HashSet<>();
+            for (Choice choice : choices) {
+                if (keepers[choice.range()] == null && busy.add(choice.worker())) {
+                    keepers[choice.range()] = choice.worker();
+                    left--;
+                }
+            }
+        }
+        return List.of(keepers);
+    }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.engine.settling;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.core.CacheKey;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.HashFilter;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.schema.Column;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * Stands in for the record-key index where it does not cover some files: reads their keys, and divides by hash those
+ * that a write of the round may have. Each is a row of {@link DigestRows}: the hash, the address and the digest.
+ *
+ * @param keys how many writes there are at most
+ */
+@JsonTypeName("SiftFiles")
+public record ScanUnindexedKeys(
+        List<Column> keyColumns, List<DataFile> files, ShuffledRows writes, long keys, int ranges, Output output)
+        implements Task<ShuffledRows> {
+    private static final int PARALLEL_READS = 8;
+    private static final int MOST_ROWS_HELD = 1 << 19;
+
+    /** Every task of a round brings the same writes. */
+    private record FilterKey(Slice origin) implements CacheKey {}
+
+    @Override
+    public ShuffledRows run(NodeContext node) {
+        return node.cache()
+                .forJobs()
+                .with(new FilterKey(writes.objects().getFirst().getFirst()), () -> filter(node), filter -> {
+                    Found found = new Found(node);
+                    node.scheduler().map(files, PARALLEL_READS, file -> sift(node, file, filter, found));
+                    return found.finish();
+                });
+    }
+
+    @Override
+    public Class<ShuffledRows> resultType() {
+        return ShuffledRows.class;
+    }
+
+    private HashFilter filter(NodeContext node) {
+        HashFilter filter = new HashFilter(keys, KeyHash.BITS);
+        node.scheduler().map(writes.objects(), PARALLEL_READS, slices -> {
+            for (DigestRows some : ShuffledRows.readAll(slices, node)) {
+                synchronized (filter) {
+                    IntStream.range(0, some.size()).forEach(write -> filter.add(some.key(write)));
+                }
+            }
+            return slices;
+        });
+        return filter;
+    }
+
+    private DataFile sift(NodeContext node, DataFile file, HashFilter filter, Found found) {
+        int[] rowsBefore = {0};
+        node.parquet().open(file.source()).readKeys(keyColumns, batch -> {
+            node.scheduler().giveWay();
+            DigestRows passed = new DigestRows();
+            int[] offsets = batch.offsets();
+            for (int row : KeyHash.passing(batch, filter::mayContain)) {
+                passed.add(
+                        KeyHash.of(batch.bytes(), offsets[row], offsets[row + 1]),
+                        Address.of(file.id(), rowsBefore[0] + row),
+                        KeyDigest.of(batch.bytes(), offsets[row], offsets[row + 1]));
+            }
+            found.add(passed);
+            rowsBefore[0] += batch.count();
+        });
+        return file;
+    }
+
+    /** The rows that passed, written whenever there are many. */
+    private final class Found {
+        private final NodeContext node;
+        private final Queue<ShuffledRows> written = new ConcurrentLinkedQueue<>();
+        private DigestRows held = new DigestRows();
+
+        Found(NodeContext node) {
+            this.node = node;
+        }
+
+        void add(DigestRows rows) {
+            DigestRows full;
+            synchronized (this) {
+                held.addAll(rows);
+                if (held.size() < MOST_ROWS_HELD) {
+                    return;
+                }
+                full = held;
+                held = new DigestRows();
+            }
+            written.add(ShuffledRows.write(full.sorted(), ranges, node, output));
+        }
+
+        ShuffledRows finish() {
+            written.add(ShuffledRows.write(held.sorted(), ranges, node, output));
+            return ShuffledRows.join(written.stream());
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.engine.settling;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.KeySetReader;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.format.vector.DeleteLogWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The first step of a round: reads some of its commits' keys, once for all workers, and divides them by hash. Of a key's writes
+ * in one part only the last goes on, so a hot key cannot overfill its range.
+ */
+@JsonTypeName("DealKeys")
+public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) implements Task<ShuffleKeys.Done> {
+    private static final int PARALLEL_READS = 32;
+
+    /** Some keys of the window's part with this number. */
+    record Stretch(int number, WriteWindow.Part part, KeysRef keys, int from, int to) {}
+
+    record Done(ShuffledRows writes, @JsonProperty("deaths") List<DeleteLogShard> deletes) {}
+
+    @Override
+    public Done run(NodeContext node) {
+        KeySetReader keySets = Readers.of(node).keySets();
+        DigestRows all = new DigestRows();
+        node.scheduler()
+                .map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets))
+                .forEach(all::addAll);
+        DigestRows writes = all.sorted();
+        Map<Long, WriteWindow.Part> parts = new HashMap<>();
+        stretches.forEach(stretch -> parts.put((long) stretch.number(), stretch.part()));
+        DeleteLogWriter deletes = new DeleteLogWriter(node.store(), output.names(node, "deaths"));
+        DigestRows lasts = new DigestRows();
+        for (int from = 0, to; from < writes.size(); from = to) {
+            to = writes.endOfDigest(from);
+            for (int write = from; write < to; write++) {
+                long number = Address.fileId(writes.value(write));
+                if (write + 1 == to || Address.fileId(writes.value(write + 1)) != number) {
+                    lasts.add(writes, write, write + 1);
+                } else if (parts.get(number) instanceof WriteWindow.Part part && part.newRows()) {
+                    deletes.add(
+                            Address.of(part.fileId(), Address.position(writes.value(write))),
+                            part.instant(),
+                            KeyDigest.NONE);
+                }
+            }
+        }
+        CompletableFuture<List<DeleteLogShard>> logged = node.scheduler().fork(deletes::finish);
+        return new Done(
+                ShuffledRows.write(lasts, ranges, node, output),
+                node.scheduler().await(logged));
+    }
+
+    @Override
+    public Class<Done> resultType() {
+        return Done.class;
+    }
+
+    private static DigestRows read(Stretch stretch, KeySetReader keySets) {
+        DigestRows writes = new DigestRows();
+        keySets.forEachKey(
+                stretch.keys(),
+                stretch.from(),
+                stretch.to(),
+                (position, bytes, start, end) -> writes.add(
+                        KeyHash.of(bytes, start, end),
+                        Address.of(stretch.number(), position),
+                        KeyDigest.of(bytes, start, end)));
+        return writes;
+    }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.engine.settling;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Output;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.store.Slice;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Rows that are keyed by hash, stored so that each of a round's ranges is one read.
+ *
+ * @param objects for each, the slice of every range, which is empty if it has no rows there
+ */
+record ShuffledRows(List<List<Slice>> objects) {
+    static ShuffledRows join(Stream<ShuffledRows> parts) {
+        return new ShuffledRows(parts.flatMap(part -> part.objects().stream()).toList());
+    }
+
+    static ShuffledRows write(DigestRows sorted, int ranges, NodeContext node, Output output) {
+        if (sorted.size() == 0) {
+            return new ShuffledRows(List.of());
+        }
+        String location = output.names(node, "dealt").get();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        List<Slice> slices = new ArrayList<>();
+        for (int number = 0; number < ranges; number++) {
+            HashRange range = HashRange.share(number, ranges);
+            int from = sorted.firstFrom(range.from());
+            int to = sorted.firstFrom(range.to());
+            byte[] section = from == to ? new byte[0] : sorted.encode(from, to);
+            slices.add(new Slice(location, bytes.size(), section.length));
+            bytes.writeBytes(section);
+        }
+        node.store().put(location, bytes.toByteArray());
+        return new ShuffledRows(List.of(slices));
+    }
+
+    static DigestRows read(Slice slice, NodeContext node) {
+        return DigestRows.decode(node.store().read(slice), slice.location());
+    }
+
+    /** The slices of one object, in one request. */
+    static List<DigestRows> readAll(List<Slice> slices, NodeContext node) {
+        String location = slices.getFirst().location();
+        byte[] bytes = node.store().get(location);
+        return slices.stream()
+                .filter(slice -> slice.length() > 0)
+                .map(slice -> DigestRows.decode(
+                        Arrays.copyOfRange(bytes, (int) slice.offset(), (int) (slice.offset() + slice.length())),
+                        location))
+                .toList();
+    }
+
+    /** In the order of the objects. */
+    List<Slice> range(int number) {
+        return objects.stream()
+                .map(slices -> slices.get(number))
+                .filter(slice -> slice.length() > 0)
+                .toList();
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.format.run;
+
+import io.tidemark.store.Slice;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Parts of pieces within a budget. The oldest go first. Safe to share. */
+final class PieceCache {
+    /** @param size what it takes of the budget */
+    record Part(String location, long offset, int length, int size, Scratch.Kept bytes) {
+        long end() {
+            return offset + length;
+        }
+    }
+
+    private final long budgetBytes;
+    private final Deque<Part> oldestFirst = new ArrayDeque<>();
+    private final Map<String, NavigableMap<Long, Part>> byLocation = new HashMap<>();
+    private long heldBytes;
+    private boolean used;
+
+    PieceCache(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    synchronized void add(Part part) {
+        oldestFirst.add(part);
+        byLocation.computeIfAbsent(part.location(), unused -> new TreeMap<>()).put(part.offset(), part);
+        heldBytes += part.size();
+        used = true;
+        while (heldBytes > budgetBytes) {
+            forget(oldestFirst.remove());
+        }
+    }
+
+    /** Lets everything go, unless something was added or found since the last call. */
+    synchronized void forgetIfUnused() {
+        while (!used && !oldestFirst.isEmpty()) {
+            forget(oldestFirst.remove());
+        }
+        used = false;
+    }
+
+    /** The parts that hold all of the slice, in order, or none. They may be freed at any time. */
+    synchronized List<Part> find(Slice slice) {
+        NavigableMap<Long, Part> parts = byLocation.get(slice.location());
+        List<Part> found = new ArrayList<>();
+        for (long offset = slice.offset(); offset - slice.offset() < slice.length(); ) {
+            Map.Entry<Long, Part> next = parts == null ? null : parts.floorEntry(offset);
+            if (next == null || offset >= next.getValue().end()) {
+                return List.of();
+            }
+            found.add(next.getValue());
+            offset = next.getValue().end();
+        }
+        used |= !found.isEmpty();
+        return found;
+    }
+
+    private void forget(Part part) {
+        NavigableMap<Long, Part> parts = Objects.requireNonNull(byLocation.get(part.location()));
+        parts.remove(part.offset());
+        if (parts.isEmpty()) {
+            byLocation.remove(part.location());
+        }
+        heldBytes -= part.size();
+        part.bytes().free();
+    }
+}

@@ -1,0 +1,188 @@
+package io.tidemark.format.vector;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.run.Search;
+import io.tidemark.store.Excerpt;
+import io.tidemark.store.JoinedReads;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
+public final class DeleteLogReader {
+    private static final int PARALLEL_SHARDS = 32;
+
+    private record HeadKey(Slice origin) implements CacheKey {}
+
+    private record SectionKey(Slice origin) implements CacheKey {}
+
+    private record Section(DeleteLogFormat.Head head, int number) {}
+
+    private final ObjectStore store;
+    private final Scheduler scheduler;
+    private final ReadCache cache;
+
+    public DeleteLogReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cache = cache;
+    }
+
+    /** The deletes of single rows, as address, instant and doubt, in no order. What it reads stays cached. */
+    public DigestRows of(List<DeleteLogShard> shards, long[] ascendingAddresses) {
+        return read(shards, AddressRanges.exactly(ascendingAddresses), true);
+    }
+
+    /** The same for long ranges, which would push the blocks of lookups out of the cache. */
+    public DigestRows in(List<DeleteLogShard> shards, AddressRanges ranges) {
+        return read(shards, ranges, false);
+    }
+
+    /** Puts what every lookup needs of the shards into the cache. */
+    public void loadHeads(List<DeleteLogShard> shards) {
+        heads(shards, true);
+    }
+
+    private DigestRows read(List<DeleteLogShard> shards, AddressRanges ranges, boolean keep) {
+        List<Section> blocks = new ArrayList<>();
+        heads(
+                        shards.stream()
+                                .filter(shard -> ranges.touch(shard.first(), shard.last()))
+                                .toList(),
+                        keep)
+                .forEach(head -> addBlocks(head, ranges, blocks));
+        List<ByteBuffer> bodies = open(blocks, keep);
+        List<Section> doubted = new ArrayList<>();
+        List<ByteBuffer> doubtedBodies = new ArrayList<>();
+        DigestRows found = new DigestRows();
+        for (int i = 0; i < blocks.size(); i++) {
+            boolean[] anyDoubt = {false};
+            visit(blocks.get(i), bodies.get(i), ranges, (address, instant, doubt) -> {
+                if (doubt < 0) {
+                    found.add(address, instant, KeyDigest.NONE);
+                }
+                anyDoubt[0] |= doubt >= 0;
+            });
+            if (anyDoubt[0]) {
+                doubted.add(blocks.get(i));
+                doubtedBodies.add(bodies.get(i));
+            }
+        }
+        List<ByteBuffer> digests = open(
+                doubted.stream()
+                        .map(block -> new Section(block.head(), block.head().digestsOf(block.number())))
+                        .toList(),
+                keep);
+        for (int i = 0; i < doubted.size(); i++) {
+            ByteBuffer ofBlock = digests.get(i);
+            visit(doubted.get(i), doubtedBodies.get(i), ranges, (address, instant, doubt) -> {
+                if (doubt >= 0) {
+                    found.add(address, instant, DeleteLogFormat.digest(ofBlock, doubt));
+                }
+            });
+        }
+        return found;
+    }
+
+    /** The deletes of one address may go on into the next block. */
+    private static void addBlocks(DeleteLogFormat.Head head, AddressRanges ranges, List<Section> blocks) {
+        long[] firsts = head.firstAddresses();
+        int block = 0;
+        for (int range = ranges.firstEndingAfter(firsts[0]);
+                range < ranges.from().length
+                        && ranges.from()[range] <= head.shard().last();
+                range++) {
+            long from = ranges.from()[range];
+            block = Math.max(block, Search.first(block, firsts.length, i -> firsts[i] >= from) - 1);
+            for (; block < firsts.length && firsts[block] < ranges.to()[range]; block++) {
+                blocks.add(new Section(head, block));
+            }
+        }
+    }
+
+    private static void visit(Section block, ByteBuffer body, AddressRanges ranges, DeleteLogFormat.Visitor wanted) {
+        int[] range = {ranges.firstEndingAfter(block.head().firstAddresses()[block.number()])};
+        block.head().visit(block.number(), body.duplicate(), (address, instant, doubt) -> {
+            while (range[0] < ranges.to().length && ranges.to()[range[0]] <= address) {
+                range[0]++;
+            }
+            if (range[0] < ranges.from().length && ranges.from()[range[0]] <= address) {
+                wanted.visit(address, instant, doubt);
+            }
+        });
+    }
+
+    private List<DeleteLogFormat.Head> heads(List<DeleteLogShard> shards, boolean keep) {
+        List<DeleteLogFormat.Head> heads = new ArrayList<>();
+        List<DeleteLogShard> missing = new ArrayList<>();
+        for (DeleteLogShard shard : shards) {
+            DeleteLogFormat.Head cached = cache.ifPresent(new HeadKey(shard.slice()));
+            if (cached == null) {
+                missing.add(shard);
+            } else {
+                heads.add(cached);
+            }
+        }
+        heads.addAll(scheduler.map(
+                missing,
+                PARALLEL_SHARDS,
+                shard -> keep
+                        ? cache.get(new HeadKey(shard.slice()), () -> readHead(shard), DeleteLogReader::memoryBytes)
+                        : readHead(shard)));
+        return heads;
+    }
+
+    private DeleteLogFormat.Head readHead(DeleteLogShard shard) {
+        return DeleteLogFormat.Head.parse(shard, store.read(shard.slice().slice(0, shard.headLength())));
+    }
+
+    private static long memoryBytes(DeleteLogFormat.Head head) {
+        return head.bytes().length + 2L * Long.BYTES * head.firstAddresses().length;
+    }
+
+    /** Sections of one shard are neighbours in the list. */
+    private List<ByteBuffer> open(List<Section> sections, boolean keep) {
+        ByteBuffer[] bodies = new ByteBuffer[sections.size()];
+        Map<Slice, List<Integer>> missing = new LinkedHashMap<>();
+        for (int i = 0; i < bodies.length; i++) {
+            DeleteLogFormat.Head head = sections.get(i).head();
+            int number = sections.get(i).number();
+            byte[] sealed =
+                    head.holds(number) ? head.copyOf(number) : cache.ifPresent(new SectionKey(head.sliceOf(number)));
+            if (sealed == null) {
+                missing.computeIfAbsent(head.shard().slice(), shard -> new ArrayList<>())
+                        .add(i);
+            } else {
+                bodies[i] = head.open(number, sealed);
+            }
+        }
+        scheduler.map(List.copyOf(missing.entrySet()), PARALLEL_SHARDS, ofShard -> {
+            List<Slice> parts = ofShard.getValue().stream()
+                    .map(i -> sections.get(i).head().sliceOf(sections.get(i).number()))
+                    .toList();
+            List<ByteBuffer> read = keep
+                    ? store.readParts(new Excerpt(ofShard.getKey(), null, parts), scheduler)
+                    : JoinedReads.DISTANT.read(store, null, parts, scheduler);
+            for (int part = 0; part < parts.size(); part++) {
+                byte[] sealed = new byte[read.get(part).remaining()];
+                read.get(part).duplicate().get(sealed);
+                int i = ofShard.getValue().get(part);
+                bodies[i] = sections.get(i).head().open(sections.get(i).number(), sealed);
+                if (keep) {
+                    cache.put(new SectionKey(parts.get(part)), sealed, sealed.length);
+                }
+            }
+            return ofShard;
+        });
+        return Arrays.asList(bodies);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.store.ObjectStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * When each table next needs a server, so that servers need not hold the others. The name {@code catalog/@agenda/DUE-RANK-TABLE}
+ * is the whole entry. An entry is deleted only once its table has one of a higher rank, so no crash leaves a table with none.
+ */
+public final class WakeSchedule {
+    private static final String FOLDER = "catalog/@agenda/";
+
+    /** @param rank grows with the table's instant */
+    public record Entry(long dueMillis, long rank, String tableId) {
+        /** For a table that has a sequencer, or is about to. */
+        public static Entry awake(long rank, String tableId) {
+            return new Entry(0, rank, tableId);
+        }
+    }
+
+    private final ObjectStore store;
+
+    public WakeSchedule(ObjectStore store) {
+        this.store = store;
+    }
+
+    public void add(Entry entry) {
+        store.putIfAbsent(location(entry), new Envelope("TMAG", 1).seal(new byte[0]));
+    }
+
+    /** The entries of each table's highest rank, earliest first. It deletes the others. */
+    public List<Entry> current() {
+        List<Entry> all = listed();
+        Map<String, Long> highest = all.stream().collect(Collectors.toMap(Entry::tableId, Entry::rank, Math::max));
+        Map<Boolean, List<Entry>> byUse = all.stream()
+                .collect(Collectors.groupingBy(entry -> entry.rank() == highest.getOrDefault(entry.tableId(), 0L)));
+        delete(byUse.getOrDefault(false, List.of()));
+        return byUse.getOrDefault(true, List.of()).stream()
+                .sorted(Comparator.comparingLong(Entry::dueMillis))
+                .toList();
+    }
+
+    /** For a table that will never need a server again. */
+    public void forget(String tableId) {
+        delete(listed().stream()
+                .filter(entry -> entry.tableId().equals(tableId))
+                .toList());
+    }
+
+    private List<Entry> listed() {
+        return store.list(FOLDER, Integer.MAX_VALUE).stream()
+                .map(object -> object.location().substring(FOLDER.length()).split("-", 3))
+                .map(words -> new Entry(Long.parseLong(words[0]), Long.parseLong(words[1]), words[2]))
+                .toList();
+    }
+
+    private void delete(List<Entry> entries) {
+        if (!entries.isEmpty()) {
+            store.delete(entries.stream().map(WakeSchedule::location).toList());
+        }
+    }
+
+    private static String location(Entry entry) {
+        return String.format(
+                Locale.ROOT, "%s%013d-%d-%s", FOLDER, Math.max(0, entry.dueMillis()), entry.rank(), entry.tableId());
+    }
+}
