@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ScanTaskGroup;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -20,7 +21,7 @@ import org.apache.spark.sql.streaming.Trigger;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis"}} or {@code {"error"}}.
+ * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis", "planning_millis"}} or {@code {"error"}}.
  *
  * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet.
  *
@@ -72,8 +73,13 @@ public final class SqlShell {
     private static ObjectNode run(SparkSession spark, String sql) {
         long start = System.nanoTime();
         Dataset<Row> result = spark.sql(sql);
-        return reply(result.collectAsList())
-                .put("millis", (System.nanoTime() - start) / 1e6)
+        scansOf(result).forEach(BatchScanExec::inputPartitions);
+        long planned = System.nanoTime();
+        List<Row> rows = result.collectAsList();
+        long end = System.nanoTime();
+        return reply(rows)
+                .put("millis", (end - start) / 1e6)
+                .put("planning_millis", (planned - start) / 1e6)
                 .put("planned_files", plannedFiles(result));
     }
 
@@ -88,7 +94,7 @@ public final class SqlShell {
                 .foreachBatch(keep)
                 .start()
                 .awaitTermination();
-        return reply(rows).put("millis", 0).put("planned_files", 0);
+        return reply(rows);
     }
 
     private static ObjectNode reply(List<Row> result) {
@@ -103,10 +109,15 @@ public final class SqlShell {
         return reply;
     }
 
-    private static long plannedFiles(Dataset<Row> result) {
+    private static Stream<BatchScanExec> scansOf(Dataset<Row> result) {
         return CollectionConverters.asJava(result.queryExecution().executedPlan().collectLeaves()).stream()
                 .filter(BatchScanExec.class::isInstance)
-                .flatMap(scan -> CollectionConverters.asJava(((BatchScanExec) scan).inputPartitions()).stream())
+                .map(BatchScanExec.class::cast);
+    }
+
+    private static long plannedFiles(Dataset<Row> result) {
+        return scansOf(result)
+                .flatMap(scan -> CollectionConverters.asJava(scan.inputPartitions()).stream())
                 .flatMap(partition -> tasksOf(partition).stream())
                 .filter(FileScanTask.class::isInstance)
                 .map(task -> ((FileScanTask) task).file().location())

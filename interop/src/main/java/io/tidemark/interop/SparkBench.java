@@ -91,7 +91,7 @@ final class SparkBench implements Callable<Integer> {
             upsertUnchangedRows(table, workload, random);
             spark.sql("REFRESH TABLE default.events");
             report.set("with_index_after_upserts", time(spark, workload, random));
-            Spark.Result count = spark.sql("SELECT count(*) FROM default.events");
+            QueryShell.Result count = spark.sql("SELECT count(*) FROM default.events");
             ok &= count.rows().equals(List.of(List.of(String.valueOf(rows))));
             report.put("count_after_upserts_ms", count.millis());
             System.out.println(report.put("ok", ok));
@@ -116,12 +116,12 @@ final class SparkBench implements Callable<Integer> {
 
     /** Each query is for another shipment. */
     private ObjectNode time(Spark spark, Workload workload, SplittableRandom random) {
-        List<Spark.Result> results = random.longs(WARMUPS + queries, 0, rows)
+        List<QueryShell.Result> results = random.longs(WARMUPS + queries, 0, rows)
                 .mapToObj(serial -> query(spark, workload.row(serial)))
                 .toList();
-        List<Spark.Result> timed = results.stream()
+        List<QueryShell.Result> timed = results.stream()
                 .skip(WARMUPS)
-                .sorted(Comparator.comparingDouble(Spark.Result::millis))
+                .sorted(Comparator.comparingDouble(QueryShell.Result::millis))
                 .toList();
         return Json.object()
                 .put("first_ms", results.getFirst().millis())
@@ -131,13 +131,13 @@ final class SparkBench implements Callable<Integer> {
                 .put(
                         "planned_files",
                         timed.stream()
-                                .mapToLong(Spark.Result::plannedFiles)
+                                .mapToLong(QueryShell.Result::plannedFiles)
                                 .max()
                                 .orElse(0));
     }
 
-    private Spark.Result query(Spark spark, Object[] row) {
-        Spark.Result result = spark.sql("SELECT * FROM default.events WHERE shipment_id = '" + row[0] + "'");
+    private QueryShell.Result query(Spark spark, Object[] row) {
+        QueryShell.Result result = spark.sql("SELECT * FROM default.events WHERE shipment_id = '" + row[0] + "'");
         ok &= result.rows().size() == 1 && matches(result.rows().getFirst(), row);
         return result;
     }

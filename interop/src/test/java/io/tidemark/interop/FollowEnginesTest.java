@@ -209,8 +209,8 @@ class FollowEnginesTest {
         assertThat(cluster.client.table("events").index("code").verify().exact())
                 .isTrue();
         for (String filter : List.of("id = 77", "code = 'c3'", "region = 'spark'")) {
-            Spark.Result own = spark.sql("SELECT * FROM source.db.events WHERE " + filter);
-            Spark.Result planned = spark.sql("SELECT * FROM followed.default.events WHERE " + filter);
+            QueryShell.Result own = spark.sql("SELECT * FROM source.db.events WHERE " + filter);
+            QueryShell.Result planned = spark.sql("SELECT * FROM followed.default.events WHERE " + filter);
             assertThat(planned.rows()).isNotEmpty().containsExactlyInAnyOrderElementsOf(own.rows());
             assertThat(planned.plannedFiles()).isLessThanOrEqualTo(filter.startsWith("id") ? 1 : own.plannedFiles());
         }

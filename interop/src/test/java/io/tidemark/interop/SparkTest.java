@@ -268,7 +268,7 @@ class SparkTest {
     }
 
     private static void assertPlanned(String query, int files, List<List<String>> expected) {
-        Spark.Result result = spark.sql(query);
+        QueryShell.Result result = spark.sql(query);
         assertThat(result.rows()).as(query).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(result.plannedFiles()).as(query).isEqualTo(files);
     }
