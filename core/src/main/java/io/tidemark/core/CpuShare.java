@@ -22,6 +22,9 @@ final class CpuShare {
     private static final long COMMIT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
     /** A request is large once it has used this much. A lookup of one key takes far less. */
     private static final long FREE_NANOS = Duration.ofMillis(32).toNanos();
+    /** Code that is not yet compiled takes many times as long, which does not make a lookup of one key large. */
+    private static final long FREE_NANOS_OF_BRIEF_WORK = Duration.ofSeconds(1).toNanos();
+
     /** A thread's first step is paid for beforehand, or hundreds would begin at once. */
     private static final long FIRST_STEP_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -57,6 +60,21 @@ final class CpuShare {
             meters.set(outer);
             request.end();
         };
+    }
+
+    /** For work that is bounded in another way. Held to the share, a cold server's lookups would queue without end. */
+    <T> T brief(Supplier<T> work) {
+        Meter meter = meters.get();
+        if (meter == null) {
+            return work.get();
+        }
+        meter.request.grantFree(FREE_NANOS_OF_BRIEF_WORK);
+        try {
+            return work.get();
+        } finally {
+            charge(meter.request, meter.read());
+            meter.request.limitFree(FREE_NANOS);
+        }
     }
 
     /** For work that another thread does for this one's request. */
@@ -148,6 +166,14 @@ final class CpuShare {
             boolean free = freeNanos > 0;
             freeNanos -= cpuNanos;
             return free;
+        }
+
+        synchronized void grantFree(long nanos) {
+            freeNanos += nanos;
+        }
+
+        synchronized void limitFree(long nanos) {
+            freeNanos = Math.min(freeNanos, nanos);
         }
 
         synchronized void checkWanted() {

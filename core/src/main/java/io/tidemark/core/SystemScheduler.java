@@ -79,7 +79,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
         try {
-            return CompletableFuture.supplyAsync(share.handOn(work), threads);
+            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), threads);
         } catch (RejectedExecutionException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
         }
@@ -87,7 +87,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> T inTurn(Supplier<T> work) {
-        return turns.during(work);
+        return turns.during(() -> share.brief(work));
     }
 
     @Override

@@ -25,6 +25,18 @@ class CpuShareTest {
     }
 
     @Test
+    void aLookupOfOneValueIsNotLargeBecauseItsCodeIsCold() {
+        try (Scheduler.Bound bound = share.bound(() -> true)) {
+            assertThat(share.brief(() -> millisFor(500, true))).isEqualTo(500);
+            assertThat(millisFor(25, true)).isEqualTo(25);
+            assertThat(millisFor(1000, true)).isGreaterThan(1900);
+        }
+        try (Scheduler.Bound bound = share.bound(() -> true)) {
+            assertThat(share.brief(() -> millisFor(2000, true))).isBetween(2950L, 3000L);
+        }
+    }
+
+    @Test
     void aLargeRequestGetsAnEighthOfTheCoresOnlyBesideCommits() {
         try (Scheduler.Bound bound = share.bound(() -> true)) {
             assertThat(millisFor(1000, false)).isEqualTo(1000);

@@ -1,12 +1,14 @@
 package io.tidemark.bench.measure;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.Scheduler;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
 
 /** Sums the nodes' own counters from its creation on. Call {@link #read} before a kill, or that node's share is lost. */
 public final class UsageMeter {
+    public static final String SERVERS = "Servers";
+    public static final String WORKERS = "Workers";
     private static final int PARALLEL_READS = 64;
 
     private record Process(URI url, long pid) {}
@@ -56,6 +60,37 @@ public final class UsageMeter {
                 (long) growth(all, "/backfill_rows").sum());
     }
 
+    /**
+     * As of the last {@link #read}: each kind of background job, and under {@link #SERVERS} and {@link #WORKERS} what
+     * those spent on anything else.
+     */
+    public Map<String, JobCosts.Cost> byJob() {
+        Map<String, JobCosts.Cost> jobs = new TreeMap<>();
+        last.forEach((process, stats) -> {
+            JobCosts.Cost rest = cost(process, "/cpu_seconds", "/store/requests", "/store/bytes_read")
+                    .plus(
+                            new JobCosts.Cost(0, 0, (long) growth(List.of(process), "/store/bytes_written")
+                                    .sum()),
+                            1);
+            for (Map.Entry<String, JsonNode> job : stats.path("jobs").properties()) {
+                String at = "/jobs/" + job.getKey();
+                JobCosts.Cost cost = cost(process, at + "/cpu_seconds", at + "/requests", at + "/bytes");
+                jobs.merge(job.getKey(), cost, (one, other) -> one.plus(other, 1));
+                rest = rest.plus(cost, -1);
+            }
+            jobs.merge(servers.contains(process.url()) ? SERVERS : WORKERS, rest, (one, other) -> one.plus(other, 1));
+        });
+        jobs.values().removeIf(cost -> cost.cpuSeconds() == 0 && cost.requests() == 0);
+        return jobs;
+    }
+
+    private JobCosts.Cost cost(Process process, String cpuSeconds, String requests, String bytes) {
+        List<Process> one = List.of(process);
+        return new JobCosts.Cost(
+                growth(one, cpuSeconds).sum(), (long) growth(one, requests).sum(), (long)
+                        growth(one, bytes).sum());
+    }
+
     private void sample() {
         scheduler.map(
                 nodes,
@@ -79,6 +114,10 @@ public final class UsageMeter {
 
     private static double value(Map<Process, JsonNode> readings, Process process, String counter) {
         JsonNode stats = readings.get(process);
-        return stats == null ? 0 : stats.requiredAt(counter).asDouble();
+        if (stats == null) {
+            return 0;
+        }
+        // A job is listed once it has run.
+        return (counter.startsWith("/jobs/") ? stats.at(counter) : stats.requiredAt(counter)).asDouble();
     }
 }

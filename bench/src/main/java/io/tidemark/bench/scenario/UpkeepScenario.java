@@ -13,14 +13,16 @@ import io.tidemark.client.Count;
 import io.tidemark.client.Read;
 import io.tidemark.client.Verification;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.JobCosts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 
 /**
  * Measures what a table with both indexes costs to keep under ingest, for each written key, and then what lookups and counts cost
- * on it. No lookup comes before those, so the servers' caches have nothing of the indexes.
+ * on it. No lookup comes before the first of two windows, so the servers then have only what they load unasked.
  *
  * @param warmUp lets workers copy their share of the record-key index
  * @param countedRank the counted postcodes are the next most common from this one on
@@ -35,10 +37,22 @@ public record UpkeepScenario(
         int countedRank,
         boolean verify) {
     private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+    private static final List<String> JOBS_OF_SERVERS =
+            List.of(UsageMeter.SERVERS, "FillDiskCache", "LoadDirectories", "MakeFilters");
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** Of servers and workers together: commits, settling, merging, compaction and cleanup. Writers' uploads are extra. */
-    record PerKey(double bytes, double requestsPerThousand, double coreMicros) {}
+    record PerKey(double bytes, double requestsPerThousand, double coreMicros) {
+        static PerKey of(JobCosts.Cost cost, long keys) {
+            return new PerKey(
+                    (double) cost.bytes() / keys, 1000.0 * cost.requests() / keys, 1e6 * cost.cpuSeconds() / keys);
+        }
+    }
+
+    /** What the servers spent on each lookup, over their cost of ingest. */
+    record PerLookup(double indexReads, double storeRequests, double storeBytes, double coreMillis) {}
+
+    record Asked(List<LookupLoad.Result> lookups, PerLookup perLookup, Map<String, JobCosts.Cost> jobs) {}
 
     record Upkeep(
             double seconds,
@@ -47,15 +61,17 @@ public record UpkeepScenario(
             double meanUnsettledKeys,
             long mostUnsettledKeys,
             CommitLatency commitMs,
-            Usage usage) {}
+            Usage usage,
+            Map<String, JobCosts.Cost> jobs) {}
 
-    record Counts(Latency ms, double firstMs, double rows, double indexReads, double dataReads) {}
+    record Counts(Latency ms, List<Double> eachMs, double rows, double indexReads, double dataReads) {}
 
     record Figures(
             IndexBuild.Result build,
             Upkeep warmUp,
             Upkeep upkeep,
-            List<LookupLoad.Result> lookups,
+            Asked firstLookups,
+            Asked laterLookups,
             Counts counts,
             List<Verification> verified) {
         List<Long> rowCounts() {
@@ -81,12 +97,13 @@ public record UpkeepScenario(
     Figures keepUp(Trial trial, IndexBuild.Result build) {
         Upkeep warming = measure(trial, warmUp);
         Upkeep upkeep = measure(trial, window);
-        List<LookupLoad.Result> lookups = load.run(trial, () -> trial.idle(lookupTime));
+        Asked first = ask(trial, upkeep);
+        Asked later = ask(trial, upkeep);
         Counts counted = count(trial);
         trial.drain(INDEXES);
         List<Verification> verified =
                 verify ? INDEXES.stream().map(kind -> verify(trial, kind)).toList() : List.of();
-        return new Figures(build, warming, upkeep, lookups, counted, verified);
+        return new Figures(build, warming, upkeep, first, later, counted, verified);
     }
 
     static Verification verify(Trial trial, IndexKind kind) {
@@ -95,6 +112,34 @@ public record UpkeepScenario(
             trial.judge().fault("The " + kind.indexName() + " index is not exact: " + result);
         }
         return result;
+    }
+
+    private Asked ask(Trial trial, Upkeep standing) {
+        UsageMeter meter = trial.rig().meter();
+        long start = System.nanoTime();
+        List<LookupLoad.Result> results = load.run(trial, () -> trial.idle(lookupTime));
+        meter.read();
+        Map<String, JobCosts.Cost> jobs = meter.byJob();
+        JobCosts.Cost none = new JobCosts.Cost(0, 0, 0);
+        JobCosts.Cost spent = JOBS_OF_SERVERS.stream()
+                .map(job -> jobs.getOrDefault(job, none))
+                .reduce(none, (sum, cost) -> sum.plus(cost, 1))
+                .plus(
+                        standing.jobs().getOrDefault(UsageMeter.SERVERS, none),
+                        -Window.since(start).seconds() / standing.seconds());
+        double count = Math.max(
+                1,
+                results.stream().mapToLong(result -> result.totals().lookups()).sum());
+        PerLookup each = new PerLookup(
+                results.stream()
+                                .mapToLong(result -> result.totals().indexReads())
+                                .sum()
+                        / count,
+                spent.requests() / count,
+                spent.bytes() / count,
+                1000 * spent.cpuSeconds() / count);
+        trial.rig().console().say("%s", each);
+        return new Asked(results, each, jobs);
     }
 
     private static Upkeep measure(Trial trial, Duration length) {
@@ -119,6 +164,15 @@ public record UpkeepScenario(
                 .say(
                         "%,d keys in %.0f s, at most %,d unsettled: %s",
                         keys, window.seconds(), unsettled.getMax(), perKey);
+        Map<String, JobCosts.Cost> jobs = meter.byJob();
+        jobs.forEach((job, cost) -> {
+            PerKey share = PerKey.of(cost, keys);
+            trial.rig()
+                    .console()
+                    .say(
+                            "  %-18s %,8.0f bytes %7.3f requests a thousand %6.2f µs",
+                            job, share.bytes(), share.requestsPerThousand(), share.coreMicros());
+        });
         return new Upkeep(
                 window.seconds(),
                 keys,
@@ -126,14 +180,15 @@ public record UpkeepScenario(
                 unsettled.getAverage(),
                 unsettled.getMax(),
                 CommitLatency.within(trial.ingest(), List.of(window)),
-                used);
+                used,
+                jobs);
     }
 
     /** One at a time and a second apart, so that each finds new commits unsettled. */
     private Counts count(Trial trial) {
         Samples times = new Samples();
         long begin = System.nanoTime();
-        double firstMs = 0;
+        List<Double> eachMs = new ArrayList<>();
         List<Count> replies = new ArrayList<>();
         for (int i = 0; i < counts; i++) {
             Question question = new Question.Postcode(Postcodes.ofRank(countedRank + i));
@@ -143,7 +198,7 @@ public record UpkeepScenario(
                     .index(IndexKind.POSTCODE.indexName())
                     .count(question.condition(trial.workload()), Read.latest());
             times.add(start);
-            firstMs = i == 0 ? Window.since(start).seconds() * 1000 : firstMs;
+            eachMs.add(Math.rint(Window.since(start).seconds() * 1000));
             if (reply.instant() < acknowledged) {
                 trial.judge()
                         .fault("A count read instant " + reply.instant() + " after " + acknowledged
@@ -155,7 +210,7 @@ public record UpkeepScenario(
         }
         Counts counted = new Counts(
                 times.within(Window.since(begin)),
-                firstMs,
+                eachMs,
                 replies.stream().mapToLong(Count::count).average().orElse(0),
                 replies.stream()
                         .mapToLong(reply -> reply.stats().indexReads())

@@ -212,9 +212,11 @@ public final class RunUpkeep {
     private List<Cut> cuts(List<Run> inputs) {
         long rows = inputs.stream().mapToLong(Run::rows).sum();
         return MergePlan.cuts(
-                index.layout(),
-                inputs,
-                Math.toIntExact(Math.ceilDiv(rows, term.settings().taskRows())));
+                index.layout(), inputs, rangesFor(rows, term.settings().taskRows()));
+    }
+
+    static int rangesFor(long rows, long taskRows) {
+        return (int) Math.min(MOST_RANGES, Math.ceilDiv(rows, taskRows));
     }
 
     private Run merge(Job job, List<Run> inputs) {

@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.JobCosts;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Shard;
@@ -10,14 +12,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps ready what every lookup of a table needs, the tail and the runs' directories, for as long as the table is being
- * asked. Otherwise the first lookup after a start or a quiet minute would wait for them.
+ * Keeps ready what every lookup of a table needs. The directories of large runs are a 400th of an index, so they are always
+ * loaded. The tail and the other directories change all the time, so they are only while the table is being asked.
  */
 final class CacheWarmer {
+    private static final Logger LOG = LoggerFactory.getLogger(CacheWarmer.class);
     private static final Duration KEPT_FOR = Duration.ofMinutes(15);
     private static final int PARALLEL_READS = 64;
+
+    /** Nobody waits for these, and commits do wait for the server. */
+    private static final int PARALLEL_READS_UNASKED = 2;
+
+    private static final int SMALL_RUNS_IN_A_LARGE_ONE = 256;
 
     private record Directory(Layout layout, Shard shard) {}
 
@@ -25,11 +36,14 @@ final class CacheWarmer {
     private volatile boolean asked;
     private volatile long askedNanos;
 
-    /** By index id, the first run id that has not been considered. */
-    private volatile Map<Long, Long> nextRuns = Map.of();
+    private final long smallRunRows;
+    private final NewRuns larger = new NewRuns();
+    private final NewRuns largest = new NewRuns();
+    private final AtomicBoolean preloading = new AtomicBoolean();
 
-    CacheWarmer(Readers readers) {
+    CacheWarmer(Readers readers, long smallRunRows) {
         this.readers = readers;
+        this.smallRunRows = smallRunRows;
     }
 
     void noteLookup() {
@@ -41,30 +55,72 @@ final class CacheWarmer {
         return asked && readers.scheduler().since(askedNanos).compareTo(KEPT_FOR) < 0;
     }
 
-    /** Loads the directories of the large runs that are new since the last call, up to half the cache. */
-    void loadDirectories(TableState state, long smallRunRows) {
-        Map<Long, Long> before = nextRuns;
-        Map<Long, Long> after = new TreeMap<>();
-        List<Directory> directories = new ArrayList<>();
-        for (Index index : state.indexes().values()) {
-            if (index.ready()) {
-                after.put(index.id(), index.coverage().nextRunId());
-                index.coverage().runs().tailMap(before.getOrDefault(index.id(), 0L)).values().stream()
-                        .filter(stored -> stored.run().rows() >= smallRunRows)
-                        .flatMap(stored -> stored.run().shards().stream())
-                        .filter(shard -> shard.entries() > 0)
-                        .forEach(shard ->
-                                directories.add(new Directory(index.spec().layout(), shard)));
-            }
+    /** Whether no lookup has ever come. */
+    boolean unasked() {
+        return !asked;
+    }
+
+    /** Loads the directories of the runs that are new since the last call, but for the small ones. */
+    void loadDirectories(TableState state) {
+        load(larger.directories(state, smallRunRows), PARALLEL_READS);
+    }
+
+    /** Loads those of new large runs in the background, and then runs {@code afterwards} if there were any. */
+    void preload(TableState state, Runnable afterwards) {
+        if (!preloading.compareAndSet(false, true)) {
+            return;
         }
-        nextRuns = after;
+        List<Directory> directories = largest.directories(state, SMALL_RUNS_IN_A_LARGE_ONE * smallRunRows);
+        if (directories.isEmpty()) {
+            preloading.set(false);
+            return;
+        }
+        readers.scheduler().start(() -> {
+            try {
+                load(directories, PARALLEL_READS_UNASKED);
+                afterwards.run();
+            } catch (TidemarkException e) {
+                LOG.debug("Cannot prepare for lookups, which load what they need and report their own errors", e);
+            } finally {
+                preloading.set(false);
+            }
+        });
+    }
+
+    /** Up to half the cache. */
+    private void load(List<Directory> directories, int parallelism) {
         long[] room = {readers.cache().budgetBytes() / 2};
         List<Directory> fitting = directories.stream()
                 .takeWhile(directory -> (room[0] -= directory.shard().directoryLength()) >= 0)
                 .toList();
-        readers.scheduler().map(fitting, PARALLEL_READS, directory -> {
-            readers.runs().loadDirectory(directory.layout(), directory.shard());
-            return directory;
-        });
+        JobCosts.of(
+                "LoadDirectories",
+                () -> readers.scheduler().map(fitting, parallelism, directory -> {
+                    readers.runs().loadDirectory(directory.layout(), directory.shard());
+                    return directory;
+                }));
+    }
+
+    private static final class NewRuns {
+        /** By index id, the first run id that has not been considered. */
+        private Map<Long, Long> nextRuns = Map.of();
+
+        synchronized List<Directory> directories(TableState state, long leastRows) {
+            Map<Long, Long> before = nextRuns;
+            nextRuns = new TreeMap<>();
+            List<Directory> directories = new ArrayList<>();
+            for (Index index : state.indexes().values()) {
+                if (index.ready()) {
+                    nextRuns.put(index.id(), index.coverage().nextRunId());
+                    index.coverage().runs().tailMap(before.getOrDefault(index.id(), 0L)).values().stream()
+                            .filter(stored -> stored.run().rows() >= leastRows)
+                            .flatMap(stored -> stored.run().shards().stream())
+                            .filter(shard -> shard.entries() > 0)
+                            .forEach(shard ->
+                                    directories.add(new Directory(index.spec().layout(), shard)));
+                }
+            }
+            return directories;
+        }
     }
 }

@@ -85,7 +85,9 @@ final class CandidateFinder {
                 .toList();
         int spared = index.coverage().runs().size() - runs.size();
         if (spared > 0) {
-            trace.readIndex(1, () -> "The tail stands in for " + spared + " runs of unsettled commits");
+            // The tail is in memory, so it counts as a read only where it is all of the index.
+            trace.readIndex(
+                    runs.isEmpty() ? 1 : 0, () -> "The tail stands in for " + spared + " runs of unsettled commits");
         }
         return runs;
     }

@@ -15,6 +15,7 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,10 +113,18 @@ final class RowFetcher {
         IntFunction<List<Row>> fetchFile = i ->
                 fetch(wants.get(i), checks.get(i), known.get(files.get(i).file().id()));
         boolean bulk = addresses.length > Lookup.FIRST_BATCH;
-        List<List<Row>> fetched = view.fanout()
-                .map(
-                        IntStream.range(0, files.size()).boxed().toList(),
-                        i -> bulk ? BulkReads.during(() -> fetchFile.apply(i)) : fetchFile.apply(i));
+        // A count has thousands of files with nothing to read, which are not worth a thread.
+        List<Integer> toRead = IntStream.range(0, files.size())
+                .filter(i -> !wants.get(i).columns().isEmpty())
+                .boxed()
+                .toList();
+        Iterator<List<Row>> read = view.fanout()
+                .map(toRead, i -> bulk ? BulkReads.during(() -> fetchFile.apply(i)) : fetchFile.apply(i))
+                .iterator();
+        List<List<Row>> fetched = new ArrayList<>();
+        for (int i = 0; i < files.size(); i++) {
+            fetched.add(wants.get(i).columns().isEmpty() ? fetchFile.apply(i) : read.next());
+        }
         view.liveness().confirm(checks);
         return IntStream.range(0, files.size())
                 .boxed()
@@ -127,7 +136,9 @@ final class RowFetcher {
     /** Whether the row's record key is one that was asked for, live or not. Only for a record-key index. */
     boolean matches(long address) {
         DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
-        KeyBatch key = keysOf(read(file, keyColumns, new int[] {Address.position(address)}), keyColumns, keyColumns);
+        // The row is most likely the answer, and this read is kept for that.
+        KeyBatch key =
+                keysOf(read(file, keyedColumns, new int[] {Address.position(address)}), keyedColumns, keyColumns);
         return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
     }
 

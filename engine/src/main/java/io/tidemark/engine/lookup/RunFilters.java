@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.HashFilter;
@@ -11,7 +12,9 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.StoredRun;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,8 @@ record RunFilters(Readers readers, TablePaths table, long index) {
 
     private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
+    private record MakerKey(TablePaths origin) implements CacheKey {}
+
     private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
 
     /** Those of the keys that the run may have. */
@@ -45,9 +50,19 @@ record RunFilters(Readers readers, TablePaths table, long index) {
                     .filter(one -> filter.mayContain(KeyHash.of(one.from())))
                     .toList();
         }
-        long left = entry.probesLeft().getAndAdd(-keys.size());
-        if (left > 0 && left <= keys.size()) {
-            readers.scheduler().start(() -> make(key, stored.run(), entry.probesLeft()));
+        if (entry.probesLeft().addAndGet(-keys.size()) <= 0) {
+            // A cold server wants them all at once, and has no CPU to spare.
+            AtomicBoolean making = readers.cache().get(new MakerKey(table), AtomicBoolean::new, _ -> 0);
+            if (making.compareAndSet(false, true)) {
+                entry.probesLeft().set(Long.MAX_VALUE);
+                readers.scheduler().after(Duration.ZERO, () -> {
+                    try {
+                        JobCosts.of("MakeFilters", () -> make(key, stored.run(), entry.probesLeft()));
+                    } finally {
+                        making.set(false);
+                    }
+                });
+            }
         }
         return keys;
     }
@@ -58,7 +73,7 @@ record RunFilters(Readers readers, TablePaths table, long index) {
         return fits ? LEAST_PROBES + entries / ENTRIES_PER_PROBE : Long.MAX_VALUE;
     }
 
-    private void make(Key key, Run run, AtomicLong probesLeft) {
+    private HashFilter make(Key key, Run run, AtomicLong probesLeft) {
         // With the entries of dropped files, which a lookup on an older state may still want.
         Run whole = new Run(new long[run.fileIds().length], run.fileRows(), run.shards());
         HashFilter filter = new HashFilter(entries(run), KeyHash.BITS);
@@ -69,6 +84,7 @@ record RunFilters(Readers readers, TablePaths table, long index) {
             LOG.debug("Cannot make a filter of run {}; lookups read the run, and report their own errors", key, e);
             probesLeft.set(price(run));
         }
+        return filter;
     }
 
     private static long entries(Run run) {

@@ -57,7 +57,7 @@ public final class TableReader {
         this.source = source;
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
-        this.warmth = new CacheWarmer(readers);
+        this.warmth = new CacheWarmer(readers, context.settings().smallRunRows());
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
     }
@@ -72,6 +72,10 @@ public final class TableReader {
         }
         warmth.noteLookup();
         keepWarm();
+        rehearseWhile(leisure);
+    }
+
+    private void rehearseWhile(BooleanSupplier leisure) {
         long startNanos = readers.scheduler().nanoTime();
         int row = 0;
         while (rehearse(row)
@@ -93,9 +97,10 @@ public final class TableReader {
                 Object[] value = readers.parquet()
                         .fetch(file.source(), index.spec().columns(), new int[] {row})
                         .getFirst();
-                try (Answer answer = lookup(
+                try (Answer answer = begin(
                         index.name(),
                         _ -> Condition.equalTo(value),
+                        _ -> true,
                         rehearsed(index.spec()).withLimit(1))) {
                     var unused = answer.hasNext();
                 }
@@ -111,17 +116,18 @@ public final class TableReader {
                 : ReadOptions.LATEST;
     }
 
-    /** Call about once a second. It does nothing for a table that has had no lookup lately. */
+    /** Call about once a second. It does little for a table that has had no lookup lately. */
     public void keepWarm() {
         if (warmth.wanted()) {
             TableState state = source.known();
-            CompletableFuture<?> directories =
-                    readers.scheduler().start(() -> warmth.loadDirectories(state, smallRunRows));
+            CompletableFuture<?> directories = readers.scheduler().start(() -> warmth.loadDirectories(state));
             readers.deletes().loadHeads(state.tail().log().shards());
             if (state.tail().keyCount() <= mostTailKeys) {
                 views.at(state, state.instant());
             }
             readers.scheduler().await(directories);
+        } else if (source.loaded()) {
+            warmth.preload(source.known(), () -> rehearseWhile(warmth::unasked));
         }
     }
 
@@ -169,6 +175,11 @@ public final class TableReader {
     private Answer lookup(
             String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
         warmth.noteLookup();
+        return begin(indexName, condition, files, options);
+    }
+
+    private Answer begin(
+            String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
         KeptFetches fetches = new KeptFetches(readers);
         return new SpeculativeLookup(
                         source,

@@ -21,6 +21,11 @@ public interface TableSource {
         return fresh();
     }
 
+    /** Whether {@link #known} needs no request. */
+    default boolean loaded() {
+        return true;
+    }
+
     default FreshHashes freshHashes() {
         return FreshHashes.NONE;
     }

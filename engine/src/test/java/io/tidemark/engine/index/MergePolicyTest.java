@@ -36,6 +36,13 @@ class MergePolicyTest {
         assertThat(policy.choose(runs)).containsExactly(runs);
     }
 
+    @Test
+    void aMergeHasARangeForEachTaskUpToABound() {
+        assertThat(RunUpkeep.rangesFor(10_000_000, 4 << 20)).isEqualTo(3);
+        assertThat(RunUpkeep.rangesFor(354_000_000_000L, 4 << 20)).isEqualTo(4096);
+        assertThat(RunUpkeep.rangesFor(Run.MAX_ROWS, 1)).isEqualTo(4096);
+    }
+
     /** Returns the mean number of runs meanwhile. */
     private double commit(int commits) {
         long sum = 0;

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.HashRange;
@@ -102,8 +103,11 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
             return;
         }
         try {
-            Loaded loaded = findInStore(stretch, hashes, hits);
-            copies.keep(stretch.slice(), loaded.pages(), loaded.bytes());
+            JobCosts.of("CopyKeyIndex", () -> {
+                Loaded loaded = findInStore(stretch, hashes, hits);
+                copies.keep(stretch.slice(), loaded.pages(), loaded.bytes());
+                return loaded;
+            });
         } catch (RuntimeException e) {
             copies.drop(stretch.slice());
             throw e;

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /** Reads deletion vectors through the cache. */
 public final class VectorReader {
-    private static final int PARALLEL_PACKS = 8;
+    private static final int PARALLEL_PACKS = 64;
 
     private record VectorKey(Slice origin) implements CacheKey {}
 

@@ -1,6 +1,7 @@
 package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.PieceExchange;
@@ -43,6 +44,7 @@ public record ProcessRoutes(
                 .put("peak_memory_bytes", ProcessUsage.peakMemoryBytes())
                 .put("heap_used_bytes", ProcessUsage.heapUsedBytes())
                 .put("cache_bytes", cache.usedBytes())
+                .putPOJO("jobs", JobCosts.totals())
                 .put("backfill_rows", (long)
                         metrics.registry().counter(IndexFiles.BACKFILL_ROWS).count())
                 .put("bytes_from_peers", (long) metrics.registry()

@@ -3,6 +3,7 @@ package io.tidemark.store.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Excerpt;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Blocks of a distant store on the local disk. It never makes a reader wait for the store: a miss is reported as one,
- * and the block is fetched in the background. It starts empty, and a file that is lost or changed is only a miss.
+ * and a block that is missed again and again is fetched in the background. It starts empty, and a file that is lost or changed is only a miss.
  */
 public final class DiskCache implements AutoCloseable {
     /** Cached rows may be personal data that has since been erased. */
@@ -39,10 +40,14 @@ public final class DiskCache implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
     private static final int PARALLEL_FILLS = 8;
-    /** A full cache takes a block only after so many recent misses, or reads with no pattern would refill it for ever. */
-    private static final int MISSES_TO_DISPLACE = 4;
+    /** A block costs as much as several reads of a page, and one lookup may miss it twice. */
+    private static final int MISSES_FOR_A_FILL = 4;
 
-    private static final int RECENT_MISSES = 4096;
+    private static final int REQUESTS_FOR_A_COPY = 8;
+
+    /** After a write, no fill begins for this many times as long, so a slow disk or a busy server gets few. */
+    private static final int REST_PER_WRITE = 4;
+
     private static final int FILE_OVERHEAD_BYTES = 4096;
 
     private final Path folder;
@@ -50,11 +55,12 @@ public final class DiskCache implements AutoCloseable {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final Cache<BlockId, BlockFile> blocks;
-    private final Cache<BlockId, Integer> misses;
+    private final HotBlocks misses;
     private final HotBlocks demand;
     private final Set<BlockId> filling = new HashSet<>();
     private final AtomicLong nextFile = new AtomicLong();
     private final AtomicBoolean warned = new AtomicBoolean();
+    private long restUntilNanos;
 
     /** The folder is the cache's alone. Whatever is in it is deleted. */
     public DiskCache(Path folder, long budgetBytes, ObjectStore store, Scheduler scheduler) {
@@ -62,11 +68,9 @@ public final class DiskCache implements AutoCloseable {
         this.budgetBytes = budgetBytes;
         this.store = store;
         this.scheduler = scheduler;
-        this.demand = new HotBlocks(budgetBytes / 2 / BlockId.BYTES);
-        this.misses = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumSize(RECENT_MISSES)
-                .build();
+        this.demand = new HotBlocks(budgetBytes / 2 / BlockId.BYTES, REQUESTS_FOR_A_COPY);
+        this.misses = new HotBlocks(budgetBytes / BlockId.BYTES, MISSES_FOR_A_FILL);
+        this.restUntilNanos = scheduler.nanoTime();
         this.blocks = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .scheduler(com.github.benmanes.caffeine.cache.Scheduler.systemScheduler())
@@ -82,8 +86,7 @@ public final class DiskCache implements AutoCloseable {
     /** The bytes of each part, or null for one that is not cached. */
     public List<byte @Nullable []> read(Excerpt excerpt) {
         return read(excerpt, block -> {
-            boolean room = usedBytes() + (long) PARALLEL_FILLS * BlockId.BYTES <= budgetBytes;
-            if (room || misses.asMap().merge(block, 1, Integer::sum) >= MISSES_TO_DISPLACE) {
+            if (misses.warrantsCopy(block)) {
                 startFill(block, () -> store.read(block.slice(), block.etag()));
             }
         });
@@ -148,7 +151,10 @@ public final class DiskCache implements AutoCloseable {
         if (claim(block)) {
             scheduler.start(() -> {
                 try {
-                    fill(block, source);
+                    JobCosts.of("FillDiskCache", () -> {
+                        fill(block, source);
+                        return block;
+                    });
                 } finally {
                     release(block);
                 }
@@ -157,7 +163,12 @@ public final class DiskCache implements AutoCloseable {
     }
 
     private synchronized boolean claim(BlockId block) {
-        return filling.size() < PARALLEL_FILLS && filling.add(block);
+        return filling.size() < PARALLEL_FILLS && restUntilNanos - scheduler.nanoTime() <= 0 && filling.add(block);
+    }
+
+    private synchronized void restAfterWrite(long startNanos) {
+        long now = scheduler.nanoTime();
+        restUntilNanos = now + Math.max(0, restUntilNanos - now) + REST_PER_WRITE * (now - startNanos);
     }
 
     private synchronized void release(BlockId block) {
@@ -171,10 +182,13 @@ public final class DiskCache implements AutoCloseable {
             if (bytes == null) {
                 return;
             }
+            long startNanos = scheduler.nanoTime();
             // Anyone may empty the node's folder at any time.
             PrivateFiles.createFolders(folder);
             blocks.put(block, BlockFile.write(path, bytes));
-            misses.invalidate(block);
+            restAfterWrite(startNanos);
+            misses.forget(block);
+            demand.forget(block);
         } catch (TidemarkException e) {
             LOG.debug("Cannot cache {}; the reader that missed it reports its own errors", block, e);
         } catch (IOException e) {

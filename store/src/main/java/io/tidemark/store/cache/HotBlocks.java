@@ -4,27 +4,28 @@ import io.tidemark.core.FifoMap;
 import java.util.Objects;
 
 /**
- * Counts requests for the last few blocks that other servers were asked for. Reads that spread over many more blocks
- * than that never add up, so a table that needs the disks of all the servers is not copied.
+ * Counts the misses of the last few blocks that were missed. Reads that spread over many more blocks than that never add
+ * up, so a table that is far larger than a cache is not copied into it.
  */
 final class HotBlocks {
-    private static final int REQUESTS_FOR_A_COPY = 8;
+    private final int enough;
 
     // A cache that favours frequent keys would keep some until they reached any count.
     private final FifoMap<BlockId, Integer> requests;
 
-    HotBlocks(long mostBlocks) {
+    HotBlocks(long mostBlocks, int enough) {
+        this.enough = enough;
         this.requests = new FifoMap<>(mostBlocks);
     }
 
     /** Counts one request. */
     synchronized boolean warrantsCopy(BlockId block) {
         int count = Objects.requireNonNullElse(requests.get(block), 0) + 1;
-        if (count == REQUESTS_FOR_A_COPY) {
-            requests.remove(block);
-            return true;
-        }
         requests.put(block, count);
-        return false;
+        return count >= enough;
+    }
+
+    synchronized void forget(BlockId block) {
+        requests.remove(block);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectStore;
 import java.util.EnumMap;
@@ -44,15 +45,19 @@ public final class CountingStore extends ForwardingStore {
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
         Adders totals = adders.get(kind.ordinal());
         totals.requests().increment();
+        long moved = 0;
         try {
             T result = request.get();
-            totals.bytes().add(bytes.applyAsLong(result));
+            moved = bytes.applyAsLong(result);
             return result;
         } catch (MissingObjectException e) {
             throw e;
         } catch (RuntimeException e) {
             totals.failures().increment();
             throw e;
+        } finally {
+            totals.bytes().add(moved);
+            JobCosts.countRequest(moved);
         }
     }
 }

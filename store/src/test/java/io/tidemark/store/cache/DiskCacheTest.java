@@ -28,11 +28,14 @@ class DiskCacheTest {
     private final MemoryStore store = new MemoryStore();
     private final byte[] bytes = new byte[SIZE];
 
+    private long nowNanos;
+    private long nanosPerLookAtTheClock;
+
     @TempDir
     Path folder;
 
     /** Fills end before the miss that started them returns. */
-    private static final class InlineScheduler implements Scheduler {
+    private final class InlineScheduler implements Scheduler {
         @Override
         public long nowMillis() {
             return 0;
@@ -40,7 +43,7 @@ class DiskCacheTest {
 
         @Override
         public long nanoTime() {
-            return 0;
+            return nowNanos += nanosPerLookAtTheClock;
         }
 
         @Override
@@ -66,9 +69,9 @@ class DiskCacheTest {
     }
 
     @Test
-    void aMissIsFetchedAndThenAnyPartOfItsBlocksHits() {
+    void whatIsMissedOftenIsFetchedAndThenAnyPartOfItsBlocksHits() {
         DiskCache cache = cache(64 << 20);
-        assertThat(read(cache, EXTENT)).isNull();
+        missOften(cache, EXTENT);
         store.delete(List.of("object"));
         Random random = new Random(2);
         for (int i = 0; i < 200; i++) {
@@ -83,10 +86,9 @@ class DiskCacheTest {
     void aChangedOrLostFileIsOnlyAMiss() throws IOException {
         DiskCache cache = cache(64 << 20);
         Slice part = EXTENT.slice(100, 100);
-        read(cache, part);
+        missOften(cache, part);
         Files.write(files().get(0), new byte[BlockId.BYTES]);
-        assertThat(read(cache, part)).isNull();
-        read(cache, part);
+        missOften(cache, part);
         assertThat(read(cache, part)).isEqualTo(expected(part));
         Files.delete(files().get(0));
         assertThat(read(cache, part)).isNull();
@@ -95,7 +97,8 @@ class DiskCacheTest {
     @Test
     void anotherVersionOfAnObjectDoesNotHit() {
         DiskCache cache = cache(64 << 20);
-        read(cache, EXTENT);
+        missOften(cache, EXTENT);
+
         assertThat(cache.read(new Excerpt(EXTENT, "other", List.of(EXTENT.slice(0, 1))))
                         .get(0))
                 .isNull();
@@ -107,7 +110,7 @@ class DiskCacheTest {
         DiskCache cache = cache(BlockId.BYTES * 3L / 2);
         assertThat(files()).isEmpty();
         for (int i = 0; i < 20; i++) {
-            read(cache, EXTENT);
+            read(cache, EXTENT.slice(i / 7L * BlockId.BYTES, 100));
         }
         assertThat(files().stream().mapToLong(file -> file.toFile().length()).sum())
                 .isBetween(1L, BlockId.BYTES * 3L / 2);
@@ -135,6 +138,39 @@ class DiskCacheTest {
             readCopy(cache, EXTENT.slice(i % 3L * BlockId.BYTES, 100));
         }
         assertThat(cache.usedBytes()).isZero();
+    }
+
+    @Test
+    void missesThatSpreadOverMoreThanTheCacheFetchNothing() {
+        DiskCache cache = cache(2 * BlockId.BYTES);
+
+        for (int i = 0; i < 300; i++) {
+            read(cache, EXTENT.slice(i % 3L * BlockId.BYTES, 100));
+        }
+
+        assertThat(cache.usedBytes()).isZero();
+    }
+
+    @Test
+    void aSlowWriteDefersTheNextFill() throws IOException {
+        DiskCache cache = cache(64 << 20);
+        Slice later = EXTENT.slice(BlockId.BYTES, 100);
+        nanosPerLookAtTheClock = 1_000_000;
+        missOften(cache, EXTENT.slice(0, 100));
+        nanosPerLookAtTheClock = 0;
+
+        missOften(cache, later);
+        assertThat(files()).hasSize(1);
+        nowNanos += 10_000_000;
+        read(cache, later);
+
+        assertThat(read(cache, later)).isEqualTo(expected(later));
+    }
+
+    private static void missOften(DiskCache cache, Slice part) {
+        for (int i = 0; i < 4; i++) {
+            assertThat(read(cache, part)).isNull();
+        }
     }
 
     private byte[] readCopy(DiskCache cache, Slice part) {

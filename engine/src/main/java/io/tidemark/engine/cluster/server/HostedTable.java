@@ -175,6 +175,11 @@ final class HostedTable implements TableSource {
     }
 
     @Override
+    public boolean loaded() {
+        return timeline.loaded();
+    }
+
+    @Override
     public FreshHashes freshHashes() {
         return new SequencersHashes(host, timeline);
     }

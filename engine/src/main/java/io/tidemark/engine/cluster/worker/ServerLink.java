@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.worker;
 
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.JobCosts;
 import io.tidemark.core.Loopback;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -112,7 +113,8 @@ final class ServerLink {
     /** What is {@code unavailable} is tried for ever, but no retry gives a permission. */
     private Object run(Message.Assignment assignment) {
         try {
-            return decode(assignment).run(lanes.contextOf(assignment.lane()));
+            Task<?> task = decode(assignment);
+            return JobCosts.of(task.getClass().getSimpleName(), () -> task.run(lanes.contextOf(assignment.lane())));
         } catch (DeniedException e) {
             throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
         }
