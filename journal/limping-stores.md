@@ -32,6 +32,20 @@ Reads, writes and log puts are judged apart, since quick reads would hide a full
 servers in one process, the table moved and the stuck commit ended within 4.5 s when the sequencer was cut from an upload store, and
 4.7 s when its log puts took 4 s (`StepDownPolicyTest`, one run each, set-up included).
 
+### One comparison proves nothing
+
+A verification of 30 billion rows made one store slow, and all three servers gave the table up within ten seconds. A busy store answers some probes quickly and others slowly, so
+each server soon saw its own fail and another's pass. The main store was worse: a server did not probe it at all, since a probe makes no log put. Four rules replace the single comparison.
+
+| Rule | What it prevents |
+| --- | --- |
+| The server must lose four comparisons in a row, or two if the store fails | A move by chance |
+| It probes every slow store itself, unless the slow requests are log puts | A move because its own requests are the large ones |
+| A server whose probe was bad does not vouch for that store for 20 s | A run of luck in a long overload, and a move when a store comes back for all |
+| A server does not stand down for the slowness of a store that another has asked about within five minutes | A second move, when the slowness comes with the work |
+
+Longer thresholds alone would only have made the moves rarer. The price is about 1.5 s more before a justified move, and that two of three servers with slow links to one store keep their tables.
+
 `/health` stays at 200 for a store that can be passed over and fails everyone alike. A 503 there would take every server out of
 the balancer, and so stop the commits that passing over had saved.
 

@@ -124,7 +124,8 @@ public final class ClusterHealth implements StoreHealth {
                             "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
                                     + trouble.problem(),
                             trouble.failing(),
-                            vital));
+                            vital,
+                            store.troublesLogPuts()));
             limps();
             if (ailment.isPresent() != reported) {
                 reported = ailment.isPresent();

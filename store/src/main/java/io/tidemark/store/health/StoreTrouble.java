@@ -6,8 +6,9 @@ package io.tidemark.store.health;
  * @param store its place in the cluster's layout, which is the same on every node
  * @param failing and not merely slow
  * @param vital no other store can take its place
+ * @param ofLogPuts which a probe does not try
  */
-public record StoreTrouble(int store, String problem, boolean failing, boolean vital) {
+public record StoreTrouble(int store, String problem, boolean failing, boolean vital, boolean ofLogPuts) {
     public boolean crippling() {
         return failing && vital;
     }

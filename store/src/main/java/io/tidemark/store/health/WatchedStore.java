@@ -123,6 +123,10 @@ public final class WatchedStore extends ForwardingStore {
                 .max(Comparator.comparing(Outstanding.Trouble::failing));
     }
 
+    boolean troublesLogPuts() {
+        return logPuts.lastingTrouble().isPresent();
+    }
+
     /** The median of the last few, so that one slow write means nothing. */
     synchronized Optional<Duration> usualWrite() {
         return writeTimes.size() < 3

@@ -9,13 +9,16 @@ import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Stands a server down while a store fails it, or keeps it waiting, and serves another server well. If the store treats
  * all alike, a takeover would gain nothing. Only a well server vouches for itself, so they never all stand down.
+ * A busy store is quick for some requests and slow for others, so one comparison proves nothing: see journal/limping-stores.md.
  */
 final class StepDownPolicy {
     static final Duration INTERVAL = Duration.ofMillis(500);
@@ -26,12 +29,24 @@ final class StepDownPolicy {
     /** A server that has stood down sends few requests, and could seem well again before another has taken over. */
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
+    /** Longer than the asker's memory, so that a store which comes back for all moves no table. */
+    private static final Duration DOUBT_AFTER_A_BAD_PROBE = MEMORY.multipliedBy(2);
+
+    /** Slowness that two servers meet within this time is the store's, or comes with the work. */
+    private static final Duration SHARED_WITHIN = Duration.ofMinutes(5);
+
+    private static final int COMPARISONS_IF_FAILING = 2;
+    private static final int COMPARISONS_IF_SLOW = 4;
+
     private final Host host;
     private final HostedTables tables;
     private final Scheduler scheduler;
     private final StoreHealth health;
+    private final Map<Integer, Long> badProbeNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> complaintNanos = new ConcurrentHashMap<>();
     private List<StoreTrouble> recent = List.of();
     private long ailedNanos;
+    private int comparisonsLost;
 
     StepDownPolicy(Host host, HostedTables tables) {
         this.host = host;
@@ -51,8 +66,11 @@ final class StepDownPolicy {
         }
         Optional<String> fitter = Optional.empty();
         try {
-            fitter = recent.stream().allMatch(this::passesTheProbe) ? fitter : findFitter();
+            fitter = recent.stream().anyMatch(this::mayBeOwn) ? findFitter() : fitter;
         } finally {
+            comparisonsLost = fitter.isPresent() ? comparisonsLost + 1 : 0;
+            int enough = recent.stream().anyMatch(StoreTrouble::failing) ? COMPARISONS_IF_FAILING : COMPARISONS_IF_SLOW;
+            fitter = fitter.filter(_ -> comparisonsLost >= enough);
             String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
                     .orElse(null);
             if (reason != null && host.candidacy().unfitness().isEmpty()) {
@@ -65,14 +83,32 @@ final class StepDownPolicy {
 
     /** The reply to {@link Message.TryStores}. */
     boolean canUse(List<Integer> stores) {
-        return host.candidacy().stands()
-                && health.ailments().isEmpty()
-                && stores.stream().allMatch(health::isQuick);
+        stores.forEach(store -> complaintNanos.put(store, scheduler.nanoTime()));
+        boolean well = health.ailments().isEmpty();
+        return stores.stream().allMatch(this::isQuick)
+                && well
+                && host.candidacy().stands()
+                && stores.stream().noneMatch(store -> within(badProbeNanos, store, DOUBT_AFTER_A_BAD_PROBE));
     }
 
     /** One overloaded store of several is slow for whoever uses it most, so this server takes the same test as the others. */
-    private boolean passesTheProbe(StoreTrouble ailment) {
-        return !ailment.failing() && !ailment.vital() && health.isQuick(ailment.store());
+    private boolean mayBeOwn(StoreTrouble trouble) {
+        return trouble.failing()
+                || (!within(complaintNanos, trouble.store(), SHARED_WITHIN)
+                        && (trouble.ofLogPuts() || !isQuick(trouble.store())));
+    }
+
+    private boolean isQuick(int store) {
+        boolean quick = health.isQuick(store);
+        if (!quick) {
+            badProbeNanos.put(store, scheduler.nanoTime());
+        }
+        return quick;
+    }
+
+    private boolean within(Map<Integer, Long> lastNanos, int store, Duration time) {
+        return lastNanos.get(store) instanceof Long last
+                && scheduler.since(last).compareTo(time) < 0;
     }
 
     private Optional<String> findFitter() {

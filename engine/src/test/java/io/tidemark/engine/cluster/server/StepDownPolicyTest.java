@@ -30,8 +30,10 @@ import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +45,7 @@ class StepDownPolicyTest {
         private volatile boolean cut;
         private volatile boolean full;
         private volatile Duration logPutTime = Duration.ZERO;
+        private final AtomicInteger refused = new AtomicInteger();
         private final AtomicBoolean losesNextLogPut = new AtomicBoolean();
 
         Link() {
@@ -52,6 +55,7 @@ class StepDownPolicyTest {
         @Override
         protected ObjectStore holder(String location) {
             if (cut) {
+                refused.incrementAndGet();
                 throw ErrorCode.UNAVAILABLE.error("503");
             }
             return inner;
@@ -110,6 +114,34 @@ class StepDownPolicyTest {
 
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> commit(first) > 0 && !sequencer().equals(first));
+    }
+
+    @Test
+    void slownessThatComesWithTheTableMovesItOnlyOnce() {
+        links.values().forEach(link -> link.logPutTime = Duration.ofMillis(1300));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> commit(first) > 0 && !sequencer().equals(first));
+        String second = sequencer();
+
+        await().during(Duration.ofSeconds(16)).atMost(Duration.ofMinutes(1)).until(() -> commit(second) > 0);
+
+        assertThat(servers.get(second).unfitness()).isEmpty();
+        assertThat(sequencer()).isEqualTo(second);
+    }
+
+    @Test
+    void aStoreThatComesBackForAllMovesNoTable() {
+        uploadLinks.values().forEach(link -> link.cut = true);
+        CompletableFuture<?> waiting = scheduler.start(() -> commit(first));
+        Link other = uploadLinks.get(first.equals("a") ? "b" : "a");
+        await().atMost(Duration.ofMinutes(1)).until(() -> other.refused.get() > 0);
+
+        uploadLinks.values().forEach(link -> link.cut = false);
+
+        await().during(Duration.ofSeconds(3))
+                .until(() -> servers.get(first).unfitness().isEmpty());
+        scheduler.await(waiting);
+        assertThat(sequencer()).isEqualTo(first);
     }
 
     @Test
