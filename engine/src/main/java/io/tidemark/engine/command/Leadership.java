@@ -7,11 +7,9 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.settling.Settling;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
-import java.time.Duration;
 
 /** Everything that runs on a table's sequencer, and that commands act on. */
 public record Leadership(
@@ -42,11 +40,6 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
-        term.whenever(
-                "Making room for settling",
-                () -> Settling.isBehind(term.state(), term.settings()),
-                Duration.ofSeconds(1),
-                () -> term.board().noteBehind(term.state().id()));
 
         return new Leadership(
                 term,

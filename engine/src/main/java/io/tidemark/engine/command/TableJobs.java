@@ -5,6 +5,7 @@ import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
 import io.tidemark.engine.cleanup.Cleanup;
 import io.tidemark.engine.compaction.Compaction;
+import io.tidemark.engine.compaction.SmallFiles;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
@@ -29,9 +30,6 @@ import java.util.List;
 public final class TableJobs {
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    /** A large lookup opens every small file, so heavy ingest brings the next round forward. */
-    private static final int MANY_NEW_FILES = 512;
-
     private static final long SHORTEST_CLEAN_MILLIS = 5000;
 
     /** No record says when cleanup last ran, so a term's first round comes after this share of the interval. */
@@ -44,14 +42,15 @@ public final class TableJobs {
     private final Digests digests;
     private final Settling settling;
     private final Compaction compaction;
+    private final SmallFiles smallFiles;
     private final Cleanup cleanup;
     private final Checkpoints checkpoints;
     private final Rounds compactRounds;
-    private final Rounds digestRounds;
+    private final Rounds tidyRounds;
+
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
     private final Rounds versionRounds;
-    private volatile long fileIdsAtLastRound;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
@@ -64,9 +63,10 @@ public final class TableJobs {
         this.compaction = new Compaction(term, unreadable);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
-        this.fileIdsAtLastRound = term.state().files().nextId();
+        this.smallFiles = new SmallFiles(term);
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
-        this.digestRounds = new Rounds(term, sinceLastUpkeep());
+        this.tidyRounds = new Rounds(term, sinceLastUpkeep());
+
         Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, headStart);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
@@ -84,7 +84,16 @@ public final class TableJobs {
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
                 this::compactIfDue);
-        term.whenever("Joining the small files of" + table, this::manyFilesAreNew, TICK, this::compactInBackground);
+        term.whenever("Joining the small files of" + table, smallFiles::worthARound, TICK, this::compactInBackground);
+        term.whenever(
+                "Making room for the upkeep of" + table,
+                () -> settlingIsBehind() || smallFiles.mayBeBacklog(),
+                TICK,
+                () -> {
+                    if (settlingIsBehind() || smallFiles.isBacklog()) {
+                        term.board().noteBehind(first.id());
+                    }
+                });
         // Apart from the rest of cleanup, which may wait for a long job's pin.
         lifetime.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
             if (expireRounds.due(cleanInterval())) {
@@ -137,8 +146,8 @@ public final class TableJobs {
         }
     }
 
-    private boolean manyFilesAreNew() {
-        return term.state().following() == null && term.state().files().nextId() - fileIdsAtLastRound >= MANY_NEW_FILES;
+    private boolean settlingIsBehind() {
+        return Settling.isBehind(term.state(), term.settings());
     }
 
     private void compactIfDue() {
@@ -149,17 +158,19 @@ public final class TableJobs {
 
     private void compactInBackground() {
         compactRounds.run(() -> {
-            fileIdsAtLastRound = term.state().files().nextId();
+            smallFiles.noteRound();
             if (term.state().following() != null) {
                 return;
             }
             Lifetime lifetime = term.lifetime();
             keyIndexing.dropIfUseless();
-            if (digestRounds.due(upkeepInterval())) {
-                digestRounds.run(() -> lifetime.attempt("Taking digests", digests::round));
+            // A round that small files have brought forward does not wait for these.
+            if (tidyRounds.due(upkeepInterval())) {
+                tidyRounds.run(() -> {
+                    lifetime.attempt("Taking digests", digests::round);
+                    lifetime.attempt("Settling", settling::tidy);
+                });
             }
-
-            lifetime.attempt("Settling", settling::tidy);
             lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND));
             compaction.round(Effort.BACKGROUND);
         });

@@ -6,9 +6,13 @@ import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.run.HashProbe;
+import io.tidemark.format.run.Search;
 import io.tidemark.format.vector.DeleteLogWriter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Looks sorted writes up in the runs of a record-key index, and logs a delete in doubt for each row that has a write's hash. */
@@ -16,7 +20,10 @@ final class IndexSearch {
     /** Probes mostly wait for the disk. */
     private static final int PARALLEL_STEPS = 8;
 
-    /** A step of one run, with the number of the hash that each of its probes is for. */
+    /** Some of the distinct hashes, with the number of each. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Probes(long[] hashes, int[] numbers) {}
+
     @SuppressWarnings("ArrayRecordComponent")
     private record Step(HashProbe.Step probes, int[] numbers, RunFiles files) {}
 
@@ -26,8 +33,11 @@ final class IndexSearch {
     private final DigestRows writes;
     private final HotKeys hot;
 
-    /** For each distinct hash its first write, and then the end of the writes. */
-    private final int[] starts;
+    /** For each distinct key its first write, and then the end of the writes. */
+    private final int[] firstWrites;
+
+    /** For each distinct hash its first key, and then the end of the keys. */
+    private final int[] firstKeys;
 
     /** For each distinct hash, the address below which no row needs a look. */
     private final long[] floors;
@@ -39,12 +49,10 @@ final class IndexSearch {
         this.window = window;
         this.kept = kept;
         this.writes = writes;
-        this.hot = HotKeys.of(window, kept, node.cache());
-        this.starts = IntStream.concat(
-                        IntStream.iterate(0, write -> write < writes.size(), writes::endOfKey),
-                        IntStream.of(writes.size()))
-                .toArray();
-        this.floors = new long[starts.length - 1];
+        this.hot = HotKeys.of(window.table(), node.cache());
+        this.firstWrites = starts(writes.size(), writes::endOfDigest);
+        this.firstKeys = starts(firstWrites.length - 1, this::endOfHash);
+        this.floors = new long[firstKeys.length - 1];
         this.hits = new int[floors.length];
         if (!window.catchesUp()) {
             Arrays.setAll(floors, this::floorOf);
@@ -52,12 +60,13 @@ final class IndexSearch {
     }
 
     void find(List<SettleRange.ProbedRun> runs, List<RunFiles> files, DeleteLogWriter deletes) {
+        List<Probes> probes = probesOf(runs);
         List<Step> steps = node
                 .scheduler()
                 .map(
                         IntStream.range(0, runs.size()).boxed().toList(),
                         runs.size(),
-                        run -> plan(runs.get(run), files.get(run)))
+                        run -> plan(runs.get(run), files.get(run), probes.get(run)))
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -71,14 +80,33 @@ final class IndexSearch {
         noteHotKeys();
     }
 
+    private static int[] starts(int count, IntUnaryOperator endOfGroup) {
+        int[] starts = new int[count + 1];
+        int groups = 0;
+        for (int start = 0; start < count; starts[++groups] = start) {
+            start = endOfGroup.applyAsInt(start);
+        }
+        return Arrays.copyOf(starts, groups + 1);
+    }
+
+    private int endOfHash(int key) {
+        int end = key + 1;
+        while (end + 1 < firstWrites.length && writes.key(firstWrites[end]) == writes.key(firstWrites[key])) {
+            end++;
+        }
+        return end;
+    }
+
     private long floorOf(int number) {
         long floor = Long.MAX_VALUE;
-        for (int from = starts[number], to; from < starts[number + 1]; from = to) {
-            to = writes.endOfDigest(from);
+        for (int key = firstKeys[number]; key < firstKeys[number + 1]; key++) {
+            int last = firstWrites[key + 1] - 1;
             // Writes that an earlier round has settled are here only for the files that came since.
             floor = Math.min(
                     floor,
-                    isNew(to - 1) ? hot.floorOf(writes.digest(from), window) : Address.of(window.firstNewFile(), 0));
+                    isNew(last)
+                            ? hot.floorOf(writes.digest(last), window.settledThrough())
+                            : Address.of(window.firstNewFile(), 0));
         }
         return floor;
     }
@@ -87,20 +115,36 @@ final class IndexSearch {
         return window.partOf(writes.value(write)).instant() > window.settledThrough();
     }
 
-    private List<Step> plan(SettleRange.ProbedRun run, RunFiles files) {
-        int[] numbers = new int[floors.length];
-        long[] wanted = new long[floors.length];
-        int count = 0;
-        for (int number = 0; number < floors.length; number++) {
-            if (Address.fileId(floors[number]) <= run.lastFileId()) {
-                numbers[count] = number;
-                wanted[count++] = writes.key(starts[number]);
+    /** For each run, the hashes whose floor it reaches. Most runs reach the same ones, and share them. */
+    private List<Probes> probesOf(List<SettleRange.ProbedRun> runs) {
+        long[] floorFiles = Arrays.stream(floors)
+                .filter(floor -> floor > 0)
+                .map(Address::fileId)
+                .sorted()
+                .toArray();
+        Map<Integer, Probes> byFloorsReached = new HashMap<>();
+        return runs.stream()
+                .map(run -> byFloorsReached.computeIfAbsent(
+                        Search.first(0, floorFiles.length, floor -> floorFiles[floor] > run.lastFileId()),
+                        reached -> probes(run.lastFileId(), floors.length - floorFiles.length + reached)))
+                .toList();
+    }
+
+    private Probes probes(long lastFileId, int count) {
+        Probes probes = new Probes(new long[count], new int[count]);
+        for (int number = 0, next = 0; next < count; number++) {
+            if (Address.fileId(floors[number]) <= lastFileId) {
+                probes.numbers()[next] = number;
+                probes.hashes()[next++] = writes.key(firstWrites[firstKeys[number]]);
             }
         }
-        long[] hashes = count == wanted.length ? wanted : Arrays.copyOf(wanted, count);
+        return probes;
+    }
+
+    private List<Step> plan(SettleRange.ProbedRun run, RunFiles files, Probes probes) {
         return new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies())
-                .plan(hashes.length == 0 ? List.of() : run.shards(), kept, hashes).stream()
-                        .map(probes -> new Step(probes, numbers, files))
+                .plan(probes.hashes().length == 0 ? List.of() : run.shards(), kept, probes.hashes()).stream()
+                        .map(step -> new Step(step, probes.numbers(), files))
                         .toList();
     }
 
@@ -109,14 +153,14 @@ final class IndexSearch {
         step.probes().run((probe, ordinal) -> {
             int number = step.numbers()[probe];
             long address = step.files().addressOf(ordinal);
-            if (address == RunFiles.NO_ROW) {
+            if (address == RunFiles.NO_ROW || address < floors[number]) {
                 return;
             }
             // Steps may lose a count to each other, which at worst leaves a key unnoted.
             hits[number]++;
-            for (int from = starts[number], to; address >= floors[number] && from < starts[number + 1]; from = to) {
-                to = writes.endOfDigest(from);
-                long instant = window.deleteOf(address, writes, from, to);
+            for (int key = firstKeys[number]; key < firstKeys[number + 1]; key++) {
+                int from = firstWrites[key];
+                long instant = window.deleteOf(address, writes, from, firstWrites[key + 1]);
                 if (instant > 0) {
                     found.add(address, instant, writes.digest(from));
                 }
@@ -127,11 +171,17 @@ final class IndexSearch {
 
     private void noteHotKeys() {
         for (int number = 0; number < floors.length; number++) {
-            boolean often = hits[number] > 1 || floors[number] > 0 || starts[number + 1] - starts[number] > 1;
-            for (int from = starts[number], to; often && from < starts[number + 1]; from = to) {
-                to = writes.endOfDigest(from);
-                if (isNew(to - 1)) {
-                    hot.note(writes.digest(from), writes.value(to - 1), window);
+            for (int key = firstKeys[number]; key < firstKeys[number + 1]; key++) {
+                int last = firstWrites[key + 1] - 1;
+                int others = Math.max(hits[number], last + 1 - firstWrites[key]) - 1;
+                if ((others > 0 || floors[number] > 0) && isNew(last)) {
+                    long place = writes.value(last);
+                    hot.note(
+                            writes.digest(last),
+                            window.partOf(place).instant(),
+                            window.addressOf(place),
+                            others + 1,
+                            window.settledThrough());
                 }
             }
         }

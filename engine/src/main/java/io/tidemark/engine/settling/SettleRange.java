@@ -54,10 +54,8 @@ public record SettleRange(
         if (files.size() < runs.size()) {
             return new Done(List.of(), true);
         }
-        DigestRows all = new DigestRows();
-        node.scheduler()
-                .map(writes, PARALLEL_READS, slice -> ShuffledRows.read(slice, node))
-                .forEach(all::addAll);
+        DigestRows all =
+                DigestRows.join(node.scheduler().map(writes, PARALLEL_READS, slice -> ShuffledRows.read(slice, node)));
         DigestRows sorted = writes.size() == 1 ? all : all.sorted();
         DeleteLogWriter deletes = new DeleteLogWriter(node.store(), output.names(node, "deaths"));
         supersedeEachOther(sorted, deletes);

@@ -35,11 +35,9 @@ public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) im
     @Override
     public Done run(NodeContext node) {
         KeySetReader keySets = Readers.of(node).keySets();
-        DigestRows all = new DigestRows();
-        node.scheduler()
-                .map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets))
-                .forEach(all::addAll);
-        DigestRows writes = all.sorted();
+        DigestRows writes = DigestRows.join(
+                        node.scheduler().map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets)))
+                .sorted();
         Map<Long, WriteWindow.Part> parts = new HashMap<>();
         stretches.forEach(stretch -> parts.put((long) stretch.number(), stretch.part()));
         DeleteLogWriter deletes = new DeleteLogWriter(node.store(), output.names(node, "deaths"));

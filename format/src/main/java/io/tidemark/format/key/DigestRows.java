@@ -6,6 +6,8 @@ import io.tidemark.format.sort.StableOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A growing list of two numbers and a {@link KeyDigest} each, in one array. The first number orders it. */
 public final class DigestRows {
@@ -22,6 +24,13 @@ public final class DigestRows {
     private DigestRows(long[] words, int size) {
         this.words = words;
         this.size = size;
+    }
+
+    public static DigestRows join(List<DigestRows> parts) {
+        DigestRows all = new DigestRows(
+                new long[WORDS * parts.stream().mapToInt(DigestRows::size).sum()], 0);
+        parts.forEach(all::addAll);
+        return all;
     }
 
     public int size() {
@@ -59,19 +68,12 @@ public final class DigestRows {
 
     /** By key and then by digest. Rows that agree in both keep their order. */
     public DigestRows sorted() {
-        int[] order = StableOrder.of(size, this::key);
+        DigestRows sorted = inOrder(StableOrder.of(size, this::key));
         for (int from = 0, to; from < size; from = to) {
-            boolean mixed = false;
-            for (to = from + 1; to < size && key(order[to]) == key(order[from]); to++) {
-                mixed |= !sameDigest(order[to], order[from]);
+            to = sorted.endOfKey(from);
+            if (to - from > 1 && sorted.endOfDigest(from) < to) {
+                sorted.orderByDigest(from, to);
             }
-            if (mixed) {
-                orderByDigest(order, from, to);
-            }
-        }
-        DigestRows sorted = new DigestRows(new long[WORDS * size], 0);
-        for (int row : order) {
-            sorted.add(this, row, row + 1);
         }
         return sorted;
     }
@@ -118,14 +120,22 @@ public final class DigestRows {
         return words[WORDS * row + 2] == words[WORDS * other + 2] && words[WORDS * row + 3] == words[WORDS * other + 3];
     }
 
-    private void orderByDigest(int[] order, int from, int to) {
-        int[] ordered = Arrays.stream(order, from, to)
+    private void orderByDigest(int from, int to) {
+        DigestRows ordered = inOrder(IntStream.range(from, to)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingLong(row -> digest(row).high())
                         .thenComparingLong(row -> digest(row).low()))
                 .mapToInt(Integer::intValue)
-                .toArray();
-        System.arraycopy(ordered, 0, order, from, ordered.length);
+                .toArray());
+        System.arraycopy(ordered.words, 0, words, WORDS * from, ordered.words.length);
+    }
+
+    private DigestRows inOrder(int[] rows) {
+        long[] gathered = new long[WORDS * rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            System.arraycopy(words, WORDS * rows[i], gathered, WORDS * i, WORDS);
+        }
+        return new DigestRows(gathered, rows.length);
     }
 
     private int reserve(int rows) {

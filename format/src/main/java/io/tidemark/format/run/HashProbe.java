@@ -140,13 +140,14 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
     /** The blocks that can hold the hashes. Near ones share a request. */
     private static List<Blocks> readsFor(Blocks stretch, long[] hashes) {
         List<Blocks> reads = new ArrayList<>();
-        for (int i = stretch.firstProbe(hashes), end = stretch.endProbe(hashes); i < end; i++) {
+        for (int i = stretch.firstProbe(hashes), end = stretch.endProbe(hashes); i < end; ) {
             int from = Math.max(stretch.from(), firstBlock(stretch.shard(), hashes[i]));
             int to = Math.min(stretch.to(), endBlock(stretch.shard(), hashes[i]));
             if (!reads.isEmpty() && from <= reads.get(reads.size() - 1).to() + MOST_GAP_BLOCKS) {
                 from = reads.remove(reads.size() - 1).from();
             }
             reads.add(new Blocks(stretch.shard(), from, to));
+            i = Math.max(i + 1, new Blocks(stretch.shard(), to, stretch.to()).firstProbe(hashes));
         }
         return reads;
     }

@@ -81,7 +81,7 @@ final class SettlingMutations {
                     "hot-key",
                     "A worker skips a hot key's old rows only for a write that a recorded round has settled",
                     "Skip them after a round that failed too",
-                    new Edit("HotKeys", "&& last.instant() <= window.settledThrough()", "")),
+                    new Edit("HotKeys", "words[at + LAST_INSTANT] <= settledThrough", "true")),
             new Mutation(
                     "vector-union",
                     "Vectors only grow, by union",

@@ -1,0 +1,60 @@
+package io.tidemark.engine.compaction;
+
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+
+/** Watches how many files wait to be joined. A large lookup opens each of them, and so does every build. */
+public final class SmallFiles {
+    /** Heavy ingest brings the next round forward. */
+    private static final int WORTH_A_ROUND = 512;
+
+    private static final int BACKLOG = 4 * WORTH_A_ROUND;
+
+    private final Term term;
+
+    /** The ids that have been given out since these are at least as many as the files that wait. */
+    private volatile long idsAtLastRound;
+
+    private volatile long idsAtLastCount;
+
+    /** Terms may be short, so the files that earlier ones left count as new. */
+    public SmallFiles(Term term) {
+        this.term = term;
+        count();
+        this.idsAtLastRound = idsAtLastCount;
+    }
+
+    public boolean worthARound() {
+        return idsSince(idsAtLastRound) >= WORTH_A_ROUND;
+    }
+
+    public void noteRound() {
+        idsAtLastRound = term.state().files().nextId();
+    }
+
+    /** Cheap, unlike {@link #isBacklog}. */
+    public boolean mayBeBacklog() {
+        return idsSince(idsAtLastCount) >= BACKLOG;
+    }
+
+    public boolean isBacklog() {
+        return count() >= BACKLOG;
+    }
+
+    private long idsSince(long id) {
+        TableState state = term.state();
+        return state.following() == null ? state.files().nextId() - id : 0;
+    }
+
+    private long count() {
+        TableState state = term.state();
+        long count = state.files().byId().descendingMap().values().stream()
+                .filter(file ->
+                        file.removedAt() == DataFile.NOT_REMOVED && CompactionPlan.joinable(file, term.settings()))
+                .limit(BACKLOG)
+                .count();
+        idsAtLastCount = state.files().nextId() - count;
+        return count;
+    }
+}
