@@ -19,8 +19,12 @@ It checked that a build ends after the load, and never under it. `ClosingTest` n
 | Workers index each straggler, which waits for that or for the index to be ready | Chosen. It is the previous option wherever that is quicker, and for records that can carry no entries. |
 
 A commit waits at most 0.8 s at first. One that waits in vain goes in as debt and ends that try at once, so lost workers
-delay only the commits of that moment. Each further try doubles the limit. Where a worker needs over a second for one
-commit, and such commits overlap, the choice is between a longer wait and a build that never ends. We chose the wait.
+delay only the commits of that moment. Where a worker needs over a second for one commit, and such commits overlap,
+the choice is between a longer wait and a build that waits for a gap.
+
+Release 0.2.0 chose the wait, and doubled it with each try, up to 10 s. That broke the promise that writers are blocked for under a second, whereas
+a build is allowed to be late. So the limit now stays at `closing_wait_millis`, and an operator who prefers the index raises it. `ClosingTest` has both cases,
+with 2 s to index each commit. The wait of a followed snapshot still doubles, since the source's writers do not feel it.
 
 ## What failed
 

@@ -28,6 +28,8 @@ import java.util.Map;
  * @param spreadPages workers read a batch of a lookup's rows, or of footers, if it takes this many pages
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
+ * @param closingWaitMillis the longest wait of a commit with no entries while a build closes, up to 10 s. More lets a build end beside
+ *     steady commits that are slow to index, but blocks their writers for over the promised second (journal/closing-beside-large-commits.md).
  */
 public record Settings(
         long upkeepMillis,
@@ -48,7 +50,8 @@ public record Settings(
         long boundsFiles,
         long spreadPages,
         long openTables,
-        long idleMillis) {
+        long idleMillis,
+long closingWaitMillis) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -70,7 +73,8 @@ public record Settings(
             256,
             64,
             8,
-            5000);
+            5000,
+800);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

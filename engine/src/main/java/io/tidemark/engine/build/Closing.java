@@ -33,7 +33,7 @@ public final class Closing {
     private static final int MOST_TASKS_OF_A_COMMIT = 64;
 
     /** Well within the time that a commit has. */
-    private static final Duration LONGEST_WAIT_OF_A_COMMIT = Duration.ofSeconds(10);
+    private static final long MOST_WAIT_MILLIS = 10_000;
 
     /** One build's try. It is spoilt, and ends, when a commit has waited in vain. */
     final class Window implements AutoCloseable {
@@ -85,8 +85,7 @@ public final class Closing {
         }
         try {
             hold(
-                    LONGEST_WAIT_OF_A_COMMIT,
-                    () -> gaps.stream()
+                    Duration.ofMillis(Math.min(term.settings().closingWaitMillis(), MOST_WAIT_MILLIS)), () -> gaps.stream()
                             .filter(gap -> !succeeded(tasks.get(gap)))
                             .map(Gap::window));
         } finally {

@@ -52,8 +52,7 @@ class ClosingTest {
             assertThat(isReady(story)).isTrue();
             assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
             assertThat(story.cluster.world().reached()).contains(RarePath.COMMIT_INDEXED_WHILE_CLOSING);
-            // Each instant was checked as it came, and checking all again would double the test's time.
-            story.cleanAll();
+            
         });
     }
 
@@ -80,7 +79,48 @@ class ClosingTest {
         });
     }
 
-    private static boolean isReady(Story story) {
+    @Test
+void noCommitWaitsASecondHoweverOftenTheClosingFails() {
+Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+    buildBesideSlowIndexing(story);
+
+    assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeGreaterThan(2);
+    assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
+    story.awaitIndexes();
+});
+}
+
+@Test
+void aLongerWaitEndsABuildBesideCommitsThatAreSlowToIndex() {
+Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", "10000")), story -> {
+    buildBesideSlowIndexing(story);
+
+    assertThat(isReady(story)).isTrue();
+});
+}
+
+/** Indexing a commit takes longer than the gap to the next, so there is always debt. */
+private void buildBesideSlowIndexing(Story story) {
+    story.write(row(0, "first"));
+    delayEntries(story);
+    story.plan(Layout.SORTED, "tag");
+    for (int commit = 0; commit < 100 && !isReady(story); commit++) {
+        register(story.client, 1);
+        story.client.process().sleep(Duration.ofMillis(400));
+    }
+}
+
+private static void delayEntries(Story story) {
+    Hold entries = story.hold(Story.workerStores(".run"));
+    story.client.process().launch(() -> {
+        story.reach(entries);
+        delayEntries(story);
+        story.client.process().sleep(Duration.ofSeconds(2));
+        entries.release();
+    });
+}
+
+private static boolean isReady(Story story) {
         return story.state().index("tag").ready();
     }
 
@@ -90,15 +130,16 @@ class ClosingTest {
                 .toList();
         writers.forEach(writer -> writer.process().launch(() -> {
             while (writer.process().alive()) {
-                List<Cargo> cargo = Stream.generate(
-                                () -> writer.writeFile(SCHEMA, List.of(row(1, "a"), row(2, "b"), row(3, "c"))))
-                        .limit(files)
-                        .toList();
-                long startNanos = writer.process().nanoTime();
-                writer.commit(writer.newRequest(cargo, false));
-                commitTimes.add(writer.process().since(startNanos));
+register(writer, files);
             }
         }));
         return writers;
     }
+
+private void register(Client writer, int files) {
+List<Cargo> cargo = Stream.generate(() -> writer.writeFile(SCHEMA, List.of(row(1, "a"), row(2, "b"), row(3, "c")))).limit(files).toList();
+long startNanos = writer.process().nanoTime();
+writer.commit(writer.newRequest(cargo, false));
+commitTimes.add(writer.process().since(startNanos));
+}
 }
