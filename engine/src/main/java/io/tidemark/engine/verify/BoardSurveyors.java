@@ -1,5 +1,6 @@
 package io.tidemark.engine.verify;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -24,15 +25,15 @@ public final class BoardSurveyors implements Surveyors {
 
     private final NodeContext node;
     private final TaskBoard board;
-    private final Lifetime lifetime;
+    private final BooleanSupplier wanted;
     private final TableState state;
     private final boolean unasked;
     private final Map<Class<?>, TaskGroup> groups = new ConcurrentHashMap<>();
 
-    private BoardSurveyors(NodeContext node, TaskBoard board, Lifetime lifetime, TableState state, boolean unasked) {
+    private BoardSurveyors(NodeContext node, TaskBoard board, BooleanSupplier wanted, TableState state, boolean unasked) {
         this.node = node;
         this.board = board;
-        this.lifetime = lifetime;
+        this.wanted = wanted;
         this.state = state;
         this.unasked = unasked;
     }
@@ -42,12 +43,12 @@ public final class BoardSurveyors implements Surveyors {
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
         boolean worthwhile = state.files().live().rows()
                 > TASKS_OF_A_LARGE_TABLE * node.settings().taskRows();
-        return worthwhile ? new BoardSurveyors(node, board, lifetime, state, false) : null;
+        return worthwhile ? new BoardSurveyors(node, board, lifetime::alive, state, false) : null;
     }
 
     /** For work that takes half of the slots, and fails rather than fall to the server. */
-    static Surveyors unasked(Term term, TableState pinned) {
-        return new BoardSurveyors(term.node(), term.board(), term.lifetime(), pinned, true);
+    static Surveyors unasked(Term term, TableState pinned, BooleanSupplier wanted) {
+        return new BoardSurveyors(term.node(), term.board(), wanted, pinned, true);
     }
 
     @Override
@@ -72,12 +73,14 @@ public final class BoardSurveyors implements Surveyors {
 
     @Override
     public <R> R take(Survey<R> survey) {
-        TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
+        checkWanted();
+TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
         CompletableFuture<Result> result = board.submit(state.id(), new TakeSurvey<>(survey), group, null);
         try {
             while (!node.scheduler().awaitDone(result, CHECK_INTERVAL)) {
                 node.scheduler().betweenSteps();
-                if (board.slots() == 0 || !lifetime.alive()) {
+checkWanted();
+if (board.slots() == 0) {
                     throw ErrorCode.UNAVAILABLE.error("No worker is left to read the index. Repeat the request.");
                 }
             }
@@ -86,4 +89,8 @@ public final class BoardSurveyors implements Surveyors {
             result.cancel(false);
         }
     }
+
+private void checkWanted() {
+if (!wanted.getAsBoolean()) { throw ErrorCode.UNAVAILABLE.error("The index is gone, or this server no longer serves its table"); }
+}
 }

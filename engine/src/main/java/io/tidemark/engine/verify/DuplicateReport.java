@@ -56,7 +56,7 @@ public final class DuplicateReport {
         TableState state = term.state();
         List<DataFile> files = searched(state);
         // The count of a dropped index would hold up its cleanup.
-        try (var _ = term.scheduler().bound(() -> term.lifetime().alive() && due())) {
+        try (var _ = term.scheduler().bound(this::wanted)) {
             if (!countable(state, files)) {
                 return;
             }
@@ -65,7 +65,7 @@ public final class DuplicateReport {
                 countIn(state, null);
             } else if (term.board().slots() > 0) {
                 try (Job job = Job.pinned(term, Pin.Kind.READ, Term.PATIENCE)) {
-                    countIn(job.snapshot(), BoardSurveyors.unasked(term, job.snapshot()));
+                    countIn(job.snapshot(), BoardSurveyors.unasked(term, job.snapshot(), this::wanted));
                 }
             }
         } catch (DamagedObjectException damage) {
@@ -80,17 +80,19 @@ public final class DuplicateReport {
         }
     }
 
-    private static List<DataFile> searched(TableState state) {
+    private boolean wanted() { return term.lifetime().alive() && due(); }
+
+private static List<DataFile> searched(TableState state) {
         return state.filesAt(state.instant())
                 .filter(file -> !file.upserted() && state.tail().isPastOwnCommit(file))
                 .toList();
     }
 
     private boolean countable(TableState state, List<DataFile> files) {
-        Coverage coverage = state.index(indexId).coverage();
-        return coverage.runs().values().stream()
+        Index index = state.index(indexId);
+return index.coverage().runs().values().stream()
                         .allMatch(stored -> stored.damaged().isEmpty())
-                && files.stream().noneMatch(file -> coverage.debt().contains(file.id()) || lags(state.tail(), file));
+                && DuplicateKeys.haveEntries(files, index) && files.stream().noneMatch(file -> lags(state.tail(), file));
     }
 
     /** Whether the log may lack rows of it that the settled commits have superseded. */

@@ -143,13 +143,11 @@ public final class Verifier {
         return found;
     }
 
-    /** Duplicates are found through entries. Only a first import has any, and their number never rises. */
+    /** Only a first import has duplicates, and their number never rises. */
     private void requireEntriesOfFirstImport() {
         boolean noneAtAll = index.duplicateKeys() instanceof Long counted && counted == 0;
         if (!noneAtAll
-                && files.stream()
-                        .anyMatch(file ->
-                                !file.upserted() && index.coverage().debt().contains(file.id()))) {
+                && !DuplicateKeys.haveEntries(files, index)) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Some imported files are still being indexed, so their duplicate keys cannot be counted yet. Repeat the request.");
         }

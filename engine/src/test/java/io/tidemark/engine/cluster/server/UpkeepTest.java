@@ -1,5 +1,13 @@
 package io.tidemark.engine.cluster.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.engine.command.DropIndex;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.format.parquet.ParquetWriter;
+import java.util.stream.LongStream;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -67,6 +75,7 @@ import org.junit.jupiter.api.Test;
 class UpkeepTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int ROWS_PER_COMMIT = 100;
+private static final String IMPORTED = "s3://lake/imported.parquet";
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
@@ -77,7 +86,8 @@ class UpkeepTest {
     private final Map<String, CompletableFuture<?>> heldBack = new ConcurrentHashMap<>();
     private final Map<Long, Long> model = new HashMap<>();
     private final AtomicInteger surveys = new AtomicInteger();
-    private final Random random = new Random(1);
+    private volatile CompletableFuture<Boolean> surveysMayBegin = CompletableFuture.completedFuture(true);
+private final Random random = new Random(1);
     private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
@@ -297,7 +307,33 @@ class UpkeepTest {
     }
 
     @Test
-    void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
+void workersCountAnImportsDuplicatesFromItsRows() {
+    Server server = beginCountingDuplicates();
+
+    surveysMayBegin.complete(true);
+
+    await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+    assertThat(server.table("t").index("id").duplicateKeys()).isEqualTo(100);
+    assertThat(reads).contains(IMPORTED);
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aCountOfDuplicatesStopsWhenItsIndexOrTableIsDropped(boolean wholeTable) {
+    Server server = beginCountingDuplicates();
+
+    server.execute("t", wholeTable ? new DropTable(true) : new DropIndex(server.table("t").index("id").id()));
+    surveysMayBegin.complete(true);
+
+    if (!wholeTable) {
+        await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
+    }
+    scheduler.sleep(Duration.ofSeconds(1));
+    assertThat(reads).doesNotContain(IMPORTED);
+}
+
+@Test
+void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
         settings = settings.with(Map.of("settle_rows_per_key", "100", "settle_millis", "100"));
         Server first = startWithCommits(8, Retention.DEFAULT);
         List<String> keySets = first.table("t").tail().keysBetween(0, Long.MAX_VALUE).stream()
@@ -425,7 +461,24 @@ class UpkeepTest {
         assertThat(reads).doesNotContain(lost);
     }
 
-    private Server startWithTwoIndexes() {
+    /** Returns with the count's first survey on its way to a worker, and no reads recorded. */
+private Server beginCountingDuplicates() {
+    Server server = startWithCommits(0, Retention.DEFAULT);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ParquetWriter writer = new ParquetWriter(server.table("t").schema().columns(), bytes);
+    LongStream.range(0, 300).forEach(row -> writer.write(new Object[] {row % 200, row}));
+    writer.finish(IMPORTED);
+    store.put(IMPORTED, bytes.toByteArray());
+    server.execute("t", new Commit("import", List.of(), List.of(IMPORTED), false));
+    surveysMayBegin = new CompletableFuture<>();
+    server.execute("t", new CreateIndex(new IndexPlanned("id", "id", List.of("id"), null, 0)));
+    startWorkers(1);
+    await().atMost(PATIENCE).until(() -> surveys.get() > 0);
+    reads.clear();
+    return server;
+}
+
+private Server startWithTwoIndexes() {
         settings = settings.with(Map.of("task_rows", "10000"));
         Server server = startWithCommits(1, Retention.DEFAULT);
         List<String> columns = List.of("id", "version");
@@ -475,7 +528,7 @@ class UpkeepTest {
     }
 
     private Server startServer(String url) {
-        Server server = new Server(context(), url, new ImportPolicy(List.of(), List.of()));
+        Server server = new Server(context(), url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
         reachable.put(url, server);
         server.start();
         return server;
@@ -498,6 +551,7 @@ class UpkeepTest {
                     .handle(message);
             if (new String(reply, StandardCharsets.ISO_8859_1).contains(TakeSurvey.class.getSimpleName())) {
                 surveys.incrementAndGet();
+scheduler.await(surveysMayBegin);
             }
             return reply;
         };
