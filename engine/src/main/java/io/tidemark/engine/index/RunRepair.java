@@ -1,5 +1,6 @@
 package io.tidemark.engine.index;
 
+import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
@@ -87,7 +88,9 @@ final class RunRepair {
                         .filter(file -> file.source().location().equals(unreadable))
                         .toList());
         List<List<Shard>> filled = merge(job, index, patch.fills(write(job, index, patch, files)));
-        job.await(job.record(new RunRepaired(job.pin(), indexId, stored.id(), patch.shards(clipped, filled))));
+        List<Shard> shards = patch.shards(clipped, filled);
+// No entry is left once all of the run's files have expired.
+job.await(job.record(shards.isEmpty() ? new RunDiscarded(indexId, stored.id()) : new RunRepaired(job.pin(), indexId, stored.id(), shards)));
         LOG.info(
                 "Repaired {} key ranges of an index of table {}",
                 patch.gaps().size(),

@@ -62,7 +62,7 @@ final class IndexShare {
 
     List<SettleRange.ProbedRun> in(HashRange range, boolean withAllFiles) {
         return runs.stream()
-                // A repair leaves no shard if all the rows have died.
+                // Release 0.2.0 could leave a run with no shard after a repair.
                 .filter(wanted -> !wanted.run().shards().isEmpty())
                 .map(wanted -> {
                     Slice name = wanted.run().shards().getFirst().slice();
