@@ -1,5 +1,7 @@
 package io.tidemark.engine.follow;
 
+import java.util.stream.Stream;
+import java.util.Iterator;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
@@ -13,11 +15,10 @@ final class Lineage {
     /** Oldest first. After a rollback they begin with its target. Empty if the source's history no longer reaches back. */
     static List<SourceSnapshot> since(SourceSnapshot position, SourceHead head) {
         List<SourceSnapshot> newestFirst = new ArrayList<>();
-        for (Optional<SourceSnapshot> next = Optional.of(head.current());
-                next.isPresent();
-                next = head.find(next.get().parentId())) {
-            newestFirst.add(next.get());
-            if (next.get().parentId() == position.id()) {
+        for (Iterator<SourceSnapshot> older = ancestors(head).iterator(); older.hasNext(); ) {
+SourceSnapshot ancestor = older.next();
+            newestFirst.add(ancestor);
+            if (ancestor.parentId() == position.id()) {
                 return newestFirst.reversed();
             }
         }
@@ -33,12 +34,11 @@ final class Lineage {
 
     /** The earliest ancestor of the current snapshot that the source still has. */
     static SourceSnapshot oldest(SourceHead head) {
-        SourceSnapshot oldest = head.current();
-        for (Optional<SourceSnapshot> next = Optional.of(oldest);
-                next.isPresent();
-                next = head.find(oldest.parentId())) {
-            oldest = next.get();
-        }
-        return oldest;
+        return ancestors(head).toList().getLast();
+    }
+
+    /** Newest first, beginning with the current snapshot. */
+    private static Stream<SourceSnapshot> ancestors(SourceHead head) {
+        return Stream.iterate(Optional.of(head.current()), Optional::isPresent, child -> head.find(child.orElseThrow().parentId())).map(Optional::orElseThrow);
     }
 }
