@@ -51,7 +51,7 @@ public record Settings(
         long spreadPages,
         long openTables,
         long idleMillis,
-long closingWaitMillis) {
+        long closingWaitMillis) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -74,7 +74,7 @@ long closingWaitMillis) {
             64,
             8,
             5000,
-800);
+            800);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Since;
+import io.tidemark.timeline.log.Smile;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -67,6 +68,24 @@ class SchemaTest {
                         conflict -> assertThat(conflict).contains("rows is gone"),
                         conflict -> assertThat(conflict).contains("rowCount is new"),
                         conflict -> assertThat(conflict).contains("name was string and is int"));
+    }
+
+    record Narrow(int rows) {}
+
+    record Wide(long rows) {}
+
+    /** No node of level 0 runs beside a later one. From level 1 on, an older node would meet the larger numbers. */
+    @Test
+    void aFieldMayWidenOnlyAgainstLevelZero() {
+        RecordSchema narrow = SchemaReader.of(Map.of("r", Narrow.class));
+        RecordSchema wide = SchemaReader.of(Map.of("r", Wide.class));
+
+        assertThat(wide.conflictsWith(narrow, 0)).isEmpty();
+        assertThat(wide.conflictsWith(narrow, 1)).singleElement().asString().contains("was int and is long");
+        assertThat(narrow.conflictsWith(wide, 0)).singleElement().asString().contains("was long and is int");
+        for (int rows : new int[] {Integer.MIN_VALUE, -1, 0, Integer.MAX_VALUE}) {
+            assertThat(Smile.read(Smile.write(new Narrow(rows)), Wide.class)).isEqualTo(new Wide(rows));
+        }
     }
 
     private static Path fileOf(int level) {

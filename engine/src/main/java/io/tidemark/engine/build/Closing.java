@@ -85,7 +85,8 @@ public final class Closing {
         }
         try {
             hold(
-                    Duration.ofMillis(Math.min(term.settings().closingWaitMillis(), MOST_WAIT_MILLIS)), () -> gaps.stream()
+                    Duration.ofMillis(Math.min(term.settings().closingWaitMillis(), MOST_WAIT_MILLIS)),
+                    () -> gaps.stream()
                             .filter(gap -> !succeeded(tasks.get(gap)))
                             .map(Gap::window));
         } finally {

@@ -24,7 +24,8 @@ final class FinalCheck {
     private static final int PAYMENTS_WHILE_CLOSING = 4;
 
     /** Each try doubles it. A writer's commit stops at {@code closing_wait_millis}, and a followed snapshot, which blocks nobody, does not. */
-private static final Duration FIRST_WAIT_OF_A_COMMIT = Duration.ofMillis(800);
+    private static final Duration FIRST_WAIT_OF_A_COMMIT = Duration.ofMillis(800);
+
     private static final int MOST_DOUBLINGS = 6;
     private static final Duration BACK_OFF = Duration.ofSeconds(3);
 
@@ -57,9 +58,12 @@ private static final Duration FIRST_WAIT_OF_A_COMMIT = Duration.ofMillis(800);
             return;
         }
         if (doublings == MOST_DOUBLINGS - 1) {
-LOG.warn("The build of index {} of table {} waits for a gap between commits that bring no entries. Pause their writers, or raise closing_wait_millis.", current().name(), term.state().name());
-}
-doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
+            LOG.warn(
+                    "The build of index {} of table {} waits for a gap between commits that bring no entries. Pause their writers, or raise closing_wait_millis.",
+                    current().name(),
+                    term.state().name());
+        }
+        doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
         long startNanos = term.scheduler().nanoTime();
         passesWhile(_ -> term.scheduler().since(startNanos).compareTo(BACK_OFF) < 0);
     }

@@ -22,7 +22,6 @@ public final class Checkpoints {
     private static final long MOST_SECONDS_APART = 3600;
 
     private static final long LEAST_SECONDS_APART = 5;
-    private static final long SLICE_ENTRIES_PER_SLOT = 40;
 
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_SLEEP = Duration.ofMinutes(1);
@@ -94,12 +93,9 @@ public final class Checkpoints {
     }
 
     private void write(Head head) {
-        // Slices shrink with the interval, so that a low setting divides a small table too.
-        last = timeline.log()
-                .writeCheckpoint(
-                        head,
-                        Math.clamp(
-                                SLICE_ENTRIES_PER_SLOT * term.settings().checkpointSlots(), 1, TableLog.SLICE_ENTRIES));
+        // Slices shrink faster than the interval, so that a low setting divides even a tiny table.
+        double slots = (double) term.settings().checkpointSlots();
+        last = timeline.log().writeCheckpoint(head, (int) Math.min(slots * slots, TableLog.SLICE_ENTRIES));
         lastNanos = term.scheduler().nanoTime();
     }
 }

@@ -54,12 +54,7 @@ public record Commit(
 
     @Override
     public long run(Leadership leader) {
-        leader.writes().commitBegins(parts.size());
-        try {
-            return commit(leader);
-        } finally {
-            leader.writes().commitEnds();
-        }
+        return leader.writes().committing(parts.size(), () -> commit(leader));
     }
 
     private long commit(Leadership leader) {

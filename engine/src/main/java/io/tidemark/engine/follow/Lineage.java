@@ -1,12 +1,12 @@
 package io.tidemark.engine.follow;
 
-import java.util.stream.Stream;
-import java.util.Iterator;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Which snapshots lie between the last one followed and the source's current one. */
 final class Lineage {
@@ -16,7 +16,7 @@ final class Lineage {
     static List<SourceSnapshot> since(SourceSnapshot position, SourceHead head) {
         List<SourceSnapshot> newestFirst = new ArrayList<>();
         for (Iterator<SourceSnapshot> older = ancestors(head).iterator(); older.hasNext(); ) {
-SourceSnapshot ancestor = older.next();
+            SourceSnapshot ancestor = older.next();
             newestFirst.add(ancestor);
             if (ancestor.parentId() == position.id()) {
                 return newestFirst.reversed();
@@ -39,6 +39,10 @@ SourceSnapshot ancestor = older.next();
 
     /** Newest first, beginning with the current snapshot. */
     private static Stream<SourceSnapshot> ancestors(SourceHead head) {
-        return Stream.iterate(Optional.of(head.current()), Optional::isPresent, child -> head.find(child.orElseThrow().parentId())).map(Optional::orElseThrow);
+        return Stream.iterate(
+                        Optional.of(head.current()),
+                        Optional::isPresent,
+                        child -> head.find(child.orElseThrow().parentId()))
+                .map(Optional::orElseThrow);
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.engine.index;
 
-import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
@@ -14,6 +13,7 @@ import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.RunPatch;
 import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.ShardsDamaged;
 import io.tidemark.timeline.state.DataFile;
@@ -89,8 +89,11 @@ final class RunRepair {
                         .toList());
         List<List<Shard>> filled = merge(job, index, patch.fills(write(job, index, patch, files)));
         List<Shard> shards = patch.shards(clipped, filled);
-// No entry is left once all of the run's files have expired.
-job.await(job.record(shards.isEmpty() ? new RunDiscarded(indexId, stored.id()) : new RunRepaired(job.pin(), indexId, stored.id(), shards)));
+        // No entry is left once all of the run's files have expired.
+        job.await(job.record(
+                shards.isEmpty()
+                        ? new RunDiscarded(indexId, stored.id())
+                        : new RunRepaired(job.pin(), indexId, stored.id(), shards)));
         LOG.info(
                 "Repaired {} key ranges of an index of table {}",
                 patch.gaps().size(),

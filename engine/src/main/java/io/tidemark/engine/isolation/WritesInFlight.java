@@ -5,6 +5,7 @@ import io.tidemark.core.Signal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * The writes that have begun and not yet ended, as their sequencer hears of them. They are only counted: mistaking one
@@ -35,6 +36,15 @@ public final class WritesInFlight {
 
     public void partBegins() {
         replace(0, true);
+    }
+
+    public long committing(int parts, LongSupplier commit) {
+        commitBegins(parts);
+        try {
+            return commit.getAsLong();
+        } finally {
+            commitEnds();
+        }
     }
 
     /** It takes the place of its parts. */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.verify;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives surveys to the workers that poll this server, whether or not it sequences the table. */
@@ -30,7 +30,8 @@ public final class BoardSurveyors implements Surveyors {
     private final boolean unasked;
     private final Map<Class<?>, TaskGroup> groups = new ConcurrentHashMap<>();
 
-    private BoardSurveyors(NodeContext node, TaskBoard board, BooleanSupplier wanted, TableState state, boolean unasked) {
+    private BoardSurveyors(
+            NodeContext node, TaskBoard board, BooleanSupplier wanted, TableState state, boolean unasked) {
         this.node = node;
         this.board = board;
         this.wanted = wanted;
@@ -74,13 +75,13 @@ public final class BoardSurveyors implements Surveyors {
     @Override
     public <R> R take(Survey<R> survey) {
         checkWanted();
-TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
+        TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
         CompletableFuture<Result> result = board.submit(state.id(), new TakeSurvey<>(survey), group, null);
         try {
             while (!node.scheduler().awaitDone(result, CHECK_INTERVAL)) {
                 node.scheduler().betweenSteps();
-checkWanted();
-if (board.slots() == 0) {
+                checkWanted();
+                if (board.slots() == 0) {
                     throw ErrorCode.UNAVAILABLE.error("No worker is left to read the index. Repeat the request.");
                 }
             }
@@ -90,7 +91,9 @@ if (board.slots() == 0) {
         }
     }
 
-private void checkWanted() {
-if (!wanted.getAsBoolean()) { throw ErrorCode.UNAVAILABLE.error("The index is gone, or this server no longer serves its table"); }
-}
+    private void checkWanted() {
+        if (!wanted.getAsBoolean()) {
+            throw ErrorCode.UNAVAILABLE.error("The index is gone, or this server no longer serves its table");
+        }
+    }
 }

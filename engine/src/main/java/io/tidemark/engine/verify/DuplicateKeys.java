@@ -73,11 +73,12 @@ public final class DuplicateKeys {
     }
 
     /** Duplicates are found through entries, so a count needs those of each file that no upsert wrote. */
-static boolean haveEntries(List<DataFile> files, Index index) {
-return files.stream().allMatch(file -> file.upserted() || !index.coverage().debt().contains(file.id()));
-}
+    static boolean haveEntries(List<DataFile> files, Index index) {
+        return files.stream()
+                .allMatch(file -> file.upserted() || !index.coverage().debt().contains(file.id()));
+    }
 
-/** The files are in id order. */
+    /** The files are in id order. */
     long countAmong(List<DataFile> files) {
         long[] ids = files.stream().mapToLong(DataFile::id).toArray();
         List<Run> runs = RunFileList.labelled(index, id -> Arrays.binarySearch(ids, id) < 0 ? Run.DROPPED : id);

@@ -8,7 +8,6 @@ import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
-import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
@@ -80,9 +79,11 @@ public final class DuplicateReport {
         }
     }
 
-    private boolean wanted() { return term.lifetime().alive() && due(); }
+    private boolean wanted() {
+        return term.lifetime().alive() && due();
+    }
 
-private static List<DataFile> searched(TableState state) {
+    private static List<DataFile> searched(TableState state) {
         return state.filesAt(state.instant())
                 .filter(file -> !file.upserted() && state.tail().isPastOwnCommit(file))
                 .toList();
@@ -90,9 +91,10 @@ private static List<DataFile> searched(TableState state) {
 
     private boolean countable(TableState state, List<DataFile> files) {
         Index index = state.index(indexId);
-return index.coverage().runs().values().stream()
+        return index.coverage().runs().values().stream()
                         .allMatch(stored -> stored.damaged().isEmpty())
-                && DuplicateKeys.haveEntries(files, index) && files.stream().noneMatch(file -> lags(state.tail(), file));
+                && DuplicateKeys.haveEntries(files, index)
+                && files.stream().noneMatch(file -> lags(state.tail(), file));
     }
 
     /** Whether the log may lack rows of it that the settled commits have superseded. */

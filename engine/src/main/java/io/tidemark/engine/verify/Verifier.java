@@ -146,8 +146,7 @@ public final class Verifier {
     /** Only a first import has duplicates, and their number never rises. */
     private void requireEntriesOfFirstImport() {
         boolean noneAtAll = index.duplicateKeys() instanceof Long counted && counted == 0;
-        if (!noneAtAll
-                && !DuplicateKeys.haveEntries(files, index)) {
+        if (!noneAtAll && !DuplicateKeys.haveEntries(files, index)) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Some imported files are still being indexed, so their duplicate keys cannot be counted yet. Repeat the request.");
         }

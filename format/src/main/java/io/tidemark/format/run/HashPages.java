@@ -105,7 +105,7 @@ final class HashPages {
                 check(bytes, at, page);
                 for (int left = entries[page]; left > 0; left -= Bits.GROUP) {
                     int count = Math.min(left, Bits.GROUP);
-probe = matchGroup(bytes, at, count, hashes, probe, to, hits);
+                    probe = matchGroup(bytes, at, count, hashes, probe, to, hits);
                     at = endOfGroup(bytes, at, count);
                 }
             }
@@ -131,34 +131,37 @@ probe = matchGroup(bytes, at, count, hashes, probe, to, hits);
     }
 
     private static void search(byte[] bytes, int start, int entries, long[] hashes, int probe, HashProbe.Hits hits) {
-long hash = hashes[probe];
+        long hash = hashes[probe];
         int at = start;
         for (int left = entries; left > 0 && firstHash(bytes, at) <= hash; left -= Bits.GROUP) {
             int count = Math.min(left, Bits.GROUP);
             int next = endOfGroup(bytes, at, count);
             if (left == count || firstHash(bytes, next) >= hash) {
-matchGroup(bytes, at, count, hashes, probe, probe + 1, hits);
+                matchGroup(bytes, at, count, hashes, probe, probe + 1, hits);
             }
             at = next;
         }
     }
 
     /** Gives a group's entries of {@code hashes[from, to)}, and returns the first probe that a later group may have. */
-private static int matchGroup(byte[] bytes, int group, int count, long[] hashes, int from, int to, HashProbe.Hits hits) {
-    int probe = from;
-    int gaps = group + HashCuts.BYTES;
-    long found = firstHash(bytes, group);
-    for (int entry = 0; entry < count && probe < to; entry++) {
-        found += Bits.get(bytes, gaps, entry);
-        while (probe < to && hashes[probe] < found) { probe++; }
-        if (probe < to && hashes[probe] == found) {
-            hits.accept(probe, Bits.get(bytes, Bits.skipGroup(bytes, gaps, count), entry));
+    private static int matchGroup(
+            byte[] bytes, int group, int count, long[] hashes, int from, int to, HashProbe.Hits hits) {
+        int probe = from;
+        int gaps = group + HashCuts.BYTES;
+        long found = firstHash(bytes, group);
+        for (int entry = 0; entry < count && probe < to; entry++) {
+            found += Bits.get(bytes, gaps, entry);
+            while (probe < to && hashes[probe] < found) {
+                probe++;
+            }
+            if (probe < to && hashes[probe] == found) {
+                hits.accept(probe, Bits.get(bytes, Bits.skipGroup(bytes, gaps, count), entry));
+            }
         }
+        return probe;
     }
-    return probe;
-}
 
-private static int endOfGroup(byte[] bytes, int start, int count) {
+    private static int endOfGroup(byte[] bytes, int start, int count) {
         return Bits.skipGroup(bytes, Bits.skipGroup(bytes, start + HashCuts.BYTES, count), count);
     }
 

@@ -37,6 +37,8 @@ import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Reads the table between two steps, with no faults and no time passing, and compares it with the model. */
@@ -45,6 +47,9 @@ final class Auditor implements TableSource {
     private final TableModel model;
     private final Predicate<String> sabotaged;
     private final TableReader reader;
+    /** The indexes whose verification was refused, and is made up for as their debt is paid. */
+    private final Set<Long> unverified = new HashSet<>();
+
     private TableState state = TableState.UNBORN;
 
     Auditor(World world, ObjectStore objects, ReadCache cache, TableModel model, Predicate<String> sabotaged) {
@@ -69,6 +74,8 @@ final class Auditor implements TableSource {
                         .limit(followed.steps().size())
                         .forEach(this::audit);
             case Compacted _, VectorsGrown _, DeletesLogged _, DeletesMerged _, Cleaned _ -> audit(anyInstant());
+            case FilesCovered covered
+            when unverified.contains(covered.index()) -> verify(after.index(covered.index()), anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
             case RunRepaired repaired -> verify(after.index(repaired.index()), anyInstant());
@@ -126,18 +133,26 @@ final class Auditor implements TableSource {
 
     private void verify(Index index, long at) {
         lookUp(index, at);
+        unverified.remove(index.id());
         try {
             ifUsable(index, () -> Oracle.checkVerification(model, index.name(), reader.verify(index.name(), at)));
         } catch (TidemarkException e) {
-            boolean importIsDebt = state.filesAt(at)
-                    .anyMatch(
-                            file -> !file.upserted() && index.coverage().debt().contains(file.id()));
             if (e.code() != ErrorCode.UNAVAILABLE
-                    || !importIsDebt
-                    || !state.schema().isKey(index.spec().columns())) {
+                    || !e.getMessage().contains("duplicate keys cannot be counted yet")
+                    || !mayHideDuplicates(index, at)) {
                 throw e;
             }
+            unverified.add(index.id());
         }
+    }
+
+    /** The only excuse for a refusal, worked out apart from the product's. */
+    private boolean mayHideDuplicates(Index index, long at) {
+        return state.schema().isKey(index.spec().columns())
+                && !Long.valueOf(0).equals(index.duplicateKeys())
+                && state.filesAt(at)
+                        .anyMatch(file ->
+                                !file.upserted() && index.coverage().debt().contains(file.id()));
     }
 
     private void ifUsable(Index index, Runnable check) {

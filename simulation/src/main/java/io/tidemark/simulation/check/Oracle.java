@@ -221,6 +221,9 @@ public final class Oracle implements StoreWatcher {
     public void deleting(String location) {
         TableState state = state();
         world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
+        if (location.contains("/checkpoints/")) {
+            checkIsSuperseded(location);
+        }
 
         Violation.unless(
                 !neededAt(state.instant()).contains(location),
@@ -239,6 +242,18 @@ public final class Oracle implements StoreWatcher {
                             () -> location + " was deleted while it could still be committed");
                     world.reach(RarePath.UNCOMMITTED_UPLOAD_DELETED);
                 });
+    }
+
+    /** Nothing else holds the history that the newest checkpoint does. Its name, and its parts', end with a countdown. */
+    private void checkIsSuperseded(String checkpointOrPart) {
+        String folder = checkpointOrPart.substring(0, checkpointOrPart.lastIndexOf('/') + 1);
+        String countdown = checkpointOrPart.substring(Math.max(folder.length(), checkpointOrPart.lastIndexOf('-') + 1));
+        Violation.unless(
+                state().header().dropped()
+                        || objects.list(folder, 1).stream()
+                                .anyMatch(newest -> newest.location().compareTo(folder + countdown) < 0),
+                () -> checkpointOrPart + " was deleted, and no later checkpoint is stored");
+        world.reachIf(checkpointOrPart.contains("/part-"), RarePath.CHECKPOINT_PART_DELETED);
     }
 
     private void record(Change change, long timeMillis) {

@@ -52,7 +52,6 @@ class ClosingTest {
             assertThat(isReady(story)).isTrue();
             assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
             assertThat(story.cluster.world().reached()).contains(RarePath.COMMIT_INDEXED_WHILE_CLOSING);
-            
         });
     }
 
@@ -80,47 +79,52 @@ class ClosingTest {
     }
 
     @Test
-void noCommitWaitsASecondHoweverOftenTheClosingFails() {
-Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
-    buildBesideSlowIndexing(story);
+    void noCommitWaitsASecondHoweverOftenTheClosingFails() {
+        Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+            buildBesideSlowIndexing(story);
 
-    assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeGreaterThan(2);
-    assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
-    story.awaitIndexes();
-});
-}
-
-@Test
-void aLongerWaitEndsABuildBesideCommitsThatAreSlowToIndex() {
-Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", "10000")), story -> {
-    buildBesideSlowIndexing(story);
-
-    assertThat(isReady(story)).isTrue();
-});
-}
-
-/** Indexing a commit takes longer than the gap to the next, so there is always debt. */
-private void buildBesideSlowIndexing(Story story) {
-    story.write(row(0, "first"));
-    delayEntries(story);
-    story.plan(Layout.SORTED, "tag");
-    for (int commit = 0; commit < 100 && !isReady(story); commit++) {
-        register(story.client, 1);
-        story.client.process().sleep(Duration.ofMillis(400));
+            assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeGreaterThan(2);
+            assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
+            story.awaitIndexes();
+        });
     }
-}
 
-private static void delayEntries(Story story) {
-    Hold entries = story.hold(Story.workerStores(".run"));
-    story.client.process().launch(() -> {
-        story.reach(entries);
+    @Test
+    void aLongerWaitEndsABuildBesideCommitsThatAreSlowToIndex() {
+        Story.tell(
+                1,
+                SCHEMA,
+                Retention.DEFAULT,
+                EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", "10000")),
+                story -> {
+                    buildBesideSlowIndexing(story);
+
+                    assertThat(isReady(story)).isTrue();
+                });
+    }
+
+    /** Indexing a commit takes longer than the gap to the next, so there is always debt. */
+    private void buildBesideSlowIndexing(Story story) {
+        story.write(row(0, "first"));
         delayEntries(story);
-        story.client.process().sleep(Duration.ofSeconds(2));
-        entries.release();
-    });
-}
+        story.plan(Layout.SORTED, "tag");
+        for (int commit = 0; commit < 100 && !isReady(story); commit++) {
+            register(story.client, 1);
+            story.client.process().sleep(Duration.ofMillis(400));
+        }
+    }
 
-private static boolean isReady(Story story) {
+    private static void delayEntries(Story story) {
+        Hold entries = story.hold(Story.workerStores(".run"));
+        story.client.process().launch(() -> {
+            story.reach(entries);
+            delayEntries(story);
+            story.client.process().sleep(Duration.ofSeconds(2));
+            entries.release();
+        });
+    }
+
+    private static boolean isReady(Story story) {
         return story.state().index("tag").ready();
     }
 
@@ -130,16 +134,19 @@ private static boolean isReady(Story story) {
                 .toList();
         writers.forEach(writer -> writer.process().launch(() -> {
             while (writer.process().alive()) {
-register(writer, files);
+                register(writer, files);
             }
         }));
         return writers;
     }
 
-private void register(Client writer, int files) {
-List<Cargo> cargo = Stream.generate(() -> writer.writeFile(SCHEMA, List.of(row(1, "a"), row(2, "b"), row(3, "c")))).limit(files).toList();
-long startNanos = writer.process().nanoTime();
-writer.commit(writer.newRequest(cargo, false));
-commitTimes.add(writer.process().since(startNanos));
-}
+    private void register(Client writer, int files) {
+        List<Cargo> cargo = Stream.generate(
+                        () -> writer.writeFile(SCHEMA, List.of(row(1, "a"), row(2, "b"), row(3, "c"))))
+                .limit(files)
+                .toList();
+        long startNanos = writer.process().nanoTime();
+        writer.commit(writer.newRequest(cargo, false));
+        commitTimes.add(writer.process().since(startNanos));
+    }
 }

@@ -150,33 +150,35 @@ class LargeRunTest {
     }
 
     @ParameterizedTest
-@ValueSource(longs = {1, 2, 3})
-void aRepairDropsARunWhoseFilesHaveAllExpired(long seed) {
-    Story.tell(seed, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
-        fill(story);
-        StoredRun before = onlyRun(story);
-        story.delete(IntStream.range(0, ROWS).boxed().toArray());
-        story.compact();
-        List<Machine> workers = story.cluster.machines().stream().filter(machine -> machine.name().startsWith("worker")).toList();
-workers.forEach(Machine::crash);
-story.client.process().sleep(Duration.ofSeconds(10));
-        List<String> lost = locations(before.run());
-        lost.forEach(story.cluster.oracle()::sabotage);
+    @ValueSource(longs = {1, 2, 3})
+    void aRepairDropsARunWhoseFilesHaveAllExpired(long seed) {
+        Story.tell(seed, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
+            fill(story);
+            StoredRun before = onlyRun(story);
+            story.delete(IntStream.range(0, ROWS).boxed().toArray());
+            story.compact();
+            List<Machine> workers = story.cluster.machines().stream()
+                    .filter(machine -> machine.name().startsWith("worker"))
+                    .toList();
+            workers.forEach(Machine::crash);
+            story.client.process().sleep(Duration.ofSeconds(10));
+            List<String> lost = locations(before.run());
+            lost.forEach(story.cluster.oracle()::sabotage);
 
-        story.client.execute(new ReportDamagedRun(story.state().index("id").id(), lost.getFirst()));
-        story.meanwhile(client -> Client.succeeds(() -> client.execute(new Clean(0L, false))));
-story.await("expiry", () -> story.state().files().byId().isEmpty());
-assertThat(onlyRun(story).damaged()).isNotEmpty();
-workers.forEach(Machine::restart);
-story.await("the repair", () -> runs(story).noneMatch(stored -> stored.id() == before.id()));
+            story.client.execute(new ReportDamagedRun(story.state().index("id").id(), lost.getFirst()));
+            story.meanwhile(client -> Client.succeeds(() -> client.execute(new Clean(0L, false))));
+            story.await("expiry", () -> story.state().files().byId().isEmpty());
+            assertThat(onlyRun(story).damaged()).isNotEmpty();
+            workers.forEach(Machine::restart);
+            story.await("the repair", () -> runs(story).noneMatch(stored -> stored.id() == before.id()));
 
-        assertThat(runs(story)).isEmpty();
-assertThat(story.cluster.world().reached()).doesNotContain(RarePath.RUN_REPAIRED);
-        assertThat(story.state().index("id").coverage().debt()).isEmpty();
-    });
-}
+            assertThat(runs(story)).isEmpty();
+            assertThat(story.cluster.world().reached()).doesNotContain(RarePath.RUN_REPAIRED);
+            assertThat(story.state().index("id").coverage().debt()).isEmpty();
+        });
+    }
 
-private static void fill(Story story) {
+    private static void fill(Story story) {
         for (int from = 0; from < ROWS; from += 50) {
             story.write(rows(from, from + 50));
         }

@@ -1,13 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.engine.command.DropIndex;
-import io.tidemark.engine.command.DropTable;
-import io.tidemark.format.parquet.ParquetWriter;
-import java.util.stream.LongStream;
-import java.io.ByteArrayOutputStream;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -25,6 +17,8 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropIndex;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
@@ -37,6 +31,7 @@ import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.verify.TakeSurvey;
 import io.tidemark.engine.verify.Verification;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -51,6 +46,8 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,16 +63,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What settling, compaction and cleanup read, and what of their work outlasts a sequencer. */
 class UpkeepTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int ROWS_PER_COMMIT = 100;
-private static final String IMPORTED = "s3://lake/imported.parquet";
+    private static final String IMPORTED = "s3://lake/imported.parquet";
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
@@ -87,7 +87,7 @@ private static final String IMPORTED = "s3://lake/imported.parquet";
     private final Map<Long, Long> model = new HashMap<>();
     private final AtomicInteger surveys = new AtomicInteger();
     private volatile CompletableFuture<Boolean> surveysMayBegin = CompletableFuture.completedFuture(true);
-private final Random random = new Random(1);
+    private final Random random = new Random(1);
     private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
@@ -307,33 +307,37 @@ private final Random random = new Random(1);
     }
 
     @Test
-void workersCountAnImportsDuplicatesFromItsRows() {
-    Server server = beginCountingDuplicates();
+    void workersCountAnImportsDuplicatesFromItsRows() {
+        Server server = beginCountingDuplicates();
 
-    surveysMayBegin.complete(true);
+        surveysMayBegin.complete(true);
 
-    await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
-    assertThat(server.table("t").index("id").duplicateKeys()).isEqualTo(100);
-    assertThat(reads).contains(IMPORTED);
-}
-
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aCountOfDuplicatesStopsWhenItsIndexOrTableIsDropped(boolean wholeTable) {
-    Server server = beginCountingDuplicates();
-
-    server.execute("t", wholeTable ? new DropTable(true) : new DropIndex(server.table("t").index("id").id()));
-    surveysMayBegin.complete(true);
-
-    if (!wholeTable) {
-        await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
+        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+        assertThat(server.table("t").index("id").duplicateKeys()).isEqualTo(100);
+        assertThat(reads).contains(IMPORTED);
     }
-    scheduler.sleep(Duration.ofSeconds(1));
-    assertThat(reads).doesNotContain(IMPORTED);
-}
 
-@Test
-void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCountOfDuplicatesStopsWhenItsIndexOrTableIsDropped(boolean wholeTable) {
+        Server server = beginCountingDuplicates();
+
+        server.execute(
+                "t",
+                wholeTable
+                        ? new DropTable(true)
+                        : new DropIndex(server.table("t").index("id").id()));
+        surveysMayBegin.complete(true);
+
+        if (!wholeTable) {
+            await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
+        }
+        scheduler.sleep(Duration.ofSeconds(1));
+        assertThat(reads).doesNotContain(IMPORTED);
+    }
+
+    @Test
+    void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
         settings = settings.with(Map.of("settle_rows_per_key", "100", "settle_millis", "100"));
         Server first = startWithCommits(8, Retention.DEFAULT);
         List<String> keySets = first.table("t").tail().keysBetween(0, Long.MAX_VALUE).stream()
@@ -462,23 +466,23 @@ void aSuccessorSettlesOnlyTheCommitsThatWereLeft() {
     }
 
     /** Returns with the count's first survey on its way to a worker, and no reads recorded. */
-private Server beginCountingDuplicates() {
-    Server server = startWithCommits(0, Retention.DEFAULT);
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    ParquetWriter writer = new ParquetWriter(server.table("t").schema().columns(), bytes);
-    LongStream.range(0, 300).forEach(row -> writer.write(new Object[] {row % 200, row}));
-    writer.finish(IMPORTED);
-    store.put(IMPORTED, bytes.toByteArray());
-    server.execute("t", new Commit("import", List.of(), List.of(IMPORTED), false));
-    surveysMayBegin = new CompletableFuture<>();
-    server.execute("t", new CreateIndex(new IndexPlanned("id", "id", List.of("id"), null, 0)));
-    startWorkers(1);
-    await().atMost(PATIENCE).until(() -> surveys.get() > 0);
-    reads.clear();
-    return server;
-}
+    private Server beginCountingDuplicates() {
+        Server server = startWithCommits(0, Retention.DEFAULT);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(server.table("t").schema().columns(), bytes);
+        LongStream.range(0, 300).forEach(row -> writer.write(new Object[] {row % 200, row}));
+        writer.finish(IMPORTED);
+        store.put(IMPORTED, bytes.toByteArray());
+        server.execute("t", new Commit("import", List.of(), List.of(IMPORTED), false));
+        surveysMayBegin = new CompletableFuture<>();
+        server.execute("t", new CreateIndex(new IndexPlanned("id", "id", List.of("id"), null, 0)));
+        startWorkers(1);
+        await().atMost(PATIENCE).until(() -> surveys.get() > 0);
+        reads.clear();
+        return server;
+    }
 
-private Server startWithTwoIndexes() {
+    private Server startWithTwoIndexes() {
         settings = settings.with(Map.of("task_rows", "10000"));
         Server server = startWithCommits(1, Retention.DEFAULT);
         List<String> columns = List.of("id", "version");
@@ -551,7 +555,7 @@ private Server startWithTwoIndexes() {
                     .handle(message);
             if (new String(reply, StandardCharsets.ISO_8859_1).contains(TakeSurvey.class.getSimpleName())) {
                 surveys.incrementAndGet();
-scheduler.await(surveysMayBegin);
+                scheduler.await(surveysMayBegin);
             }
             return reply;
         };
