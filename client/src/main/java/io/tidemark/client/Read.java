@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -37,6 +38,11 @@ public final class Read {
     /** The last instant at or before this time. */
     public Read atTime(Instant time) {
         return new Read(json().put("at_time", time.toString()));
+    }
+
+    /** For a followed table: it may lack the source's commits of this last while, and then need not wait for the catalog. */
+    public Read maxLag(Duration lag) {
+        return new Read(json().put("max_lag_ms", lag.toMillis()));
     }
 
     public Read columns(String... names) {

@@ -7,6 +7,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
@@ -28,6 +29,7 @@ final class ResumingReply extends InputStream {
     private final Servers servers;
     private final LongFunction<Call> callAt;
     private final long instant;
+    private final Optional<Long> snapshotId;
     private final CRC32C given = new CRC32C();
     private long position;
     private volatile Reply reply;
@@ -39,6 +41,7 @@ final class ResumingReply extends InputStream {
         this.reply = reply;
         this.instant = Long.parseLong(
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
+        this.snapshotId = reply.header("Tidemark-Snapshot").map(Long::valueOf);
     }
 
     static <T> T open(Servers servers, Read read, Function<Read, Call> call, Reader<T> reader) {
@@ -49,6 +52,10 @@ final class ResumingReply extends InputStream {
 
     long instant() {
         return instant;
+    }
+
+    Optional<Long> snapshotId() {
+        return snapshotId;
     }
 
     TidemarkException cutShort(IOException cause) {

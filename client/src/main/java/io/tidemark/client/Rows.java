@@ -61,6 +61,11 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
         return reply.instant();
     }
 
+    /** For a followed table: the source's snapshot that was read, if it has any. */
+    public Optional<Long> snapshotId() {
+        return reply.snapshotId();
+    }
+
     /** The names and types of each row's values. */
     public List<Column> columns() {
         return Collections.unmodifiableList(columns);

@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import java.time.Duration;
+
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -9,10 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class SharedRuns<T> {
     private final Scheduler scheduler;
     private final Supplier<T> work;
+    private final Pace pace;
     private @Nullable CompletableFuture<T> waiting;
     private boolean running;
 
     public SharedRuns(Scheduler scheduler, Supplier<T> work) {
+        this(scheduler, Duration.ZERO, work);
+    }
+
+    /** Runs keep to a {@link Pace}. Those who ask while one waits for its turn still share it. */
+    public SharedRuns(Scheduler scheduler, Duration meanGap, Supplier<T> work) {
+        this.pace = new Pace(scheduler, meanGap);
         this.scheduler = scheduler;
         this.work = work;
     }
@@ -34,7 +43,9 @@ public final class SharedRuns<T> {
     }
 
     private void drain() {
-        for (CompletableFuture<T> outcome = take(); outcome != null; outcome = take()) {
+        while (goesOn()) {
+            pace.awaitTurn();
+            CompletableFuture<T> outcome = take();
             try {
                 outcome.complete(work.get());
             } catch (RuntimeException | Error e) {
@@ -43,10 +54,14 @@ public final class SharedRuns<T> {
         }
     }
 
-    private synchronized @Nullable CompletableFuture<T> take() {
-        CompletableFuture<T> taken = waiting;
+    private synchronized boolean goesOn() {
+        running = waiting != null;
+        return running;
+    }
+
+    private synchronized CompletableFuture<T> take() {
+        CompletableFuture<T> taken = Objects.requireNonNull(waiting);
         waiting = null;
-        running = taken != null;
         return taken;
     }
 }

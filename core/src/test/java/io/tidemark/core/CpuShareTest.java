@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 class CpuShareTest {
     private static final long MILLI = 1_000_000;
 
-    private long nowNanos;
+    private final ManualClock clock = new ManualClock();
     private long cpuNanos;
     private boolean wanted = true;
-    private final CpuShare share = new CpuShare(new Clock(), () -> cpuNanos, 4);
+    private final CpuShare share = new CpuShare(clock, () -> cpuNanos, 4);
 
     @Test
     void aSmallRequestNeverWaits() {
@@ -81,43 +81,15 @@ class CpuShareTest {
     }
 
     private long millisFor(int stepsOfAMilli, boolean besideCommits) {
-        long start = nowNanos;
+        long start = clock.nowNanos;
         for (int step = 0; step < stepsOfAMilli; step++) {
             if (besideCommits) {
                 share.noteCommit();
             }
             cpuNanos += MILLI;
-            nowNanos += MILLI;
+            clock.nowNanos += MILLI;
             share.betweenSteps();
         }
-        return (nowNanos - start) / MILLI;
-    }
-
-    private final class Clock implements Scheduler {
-        @Override
-        public long nowMillis() {
-            return nowNanos / MILLI;
-        }
-
-        @Override
-        public long nanoTime() {
-            return nowNanos;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public <T> CompletableFuture<T> fork(Supplier<T> work) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
-            nowNanos += timeout.toNanos();
-            return false;
-        }
+        return (clock.nowNanos - start) / MILLI;
     }
 }

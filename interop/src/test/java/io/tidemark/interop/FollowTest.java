@@ -457,6 +457,11 @@ class FollowTest {
         DataFile south = append(10, 20, "south");
         follow();
         long known = current();
+        Read lagging = Read.latest().maxLag(Duration.ofHours(1));
+        try (TidemarkClient one =
+                TidemarkClient.builder(List.of(URI.create(cluster.url(1)))).build()) {
+            one.table(name).scan(lagging).close();
+        }
         catalog.setAwayForFollowers(true);
         try (TidemarkClient hasty = TidemarkClient.builder(List.of(URI.create(cluster.url(1))))
                 .patience(Duration.ofSeconds(5))
@@ -465,6 +470,9 @@ class FollowTest {
                     ErrorCode.UNAVAILABLE,
                     "The catalog is away",
                     () -> hasty.table(name).scan(Read.latest()).close());
+            try (Rows rows = hasty.table(name).scan(lagging)) {
+                assertThat(rows.snapshotId()).contains(known);
+            }
         }
         checkAt(known);
         assertThat(cluster.client.table(name).info().follows().problem()).contains("The catalog is away");

@@ -1,5 +1,6 @@
 package io.tidemark.cli.read;
 
+import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
@@ -9,6 +10,7 @@ import io.tidemark.client.Rows;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -31,6 +33,13 @@ abstract class ReadingCommand extends TableBoundCommand {
             paramLabel = "ID",
             description = "For a followed table: one of its source's snapshots.")
     private @Nullable Long snapshot;
+
+    @Option(
+            names = "--max-lag",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description = "For a followed table: may lack its source's commits of this last while, such as 2s.")
+    private @Nullable Duration maxLag;
 
     @Option(
             names = "--columns",
@@ -67,6 +76,7 @@ abstract class ReadingCommand extends TableBoundCommand {
     final Read read() {
         Read read = at == null ? Read.latest() : readAt(at);
         read = snapshot == null ? read : read.atSnapshot(snapshot);
+        read = maxLag == null ? read : read.maxLag(maxLag);
         read = columns.isEmpty() ? read : read.columns(columns);
         read = after == null ? read : read.after(after);
         return limit == null ? read : read.limit(limit);

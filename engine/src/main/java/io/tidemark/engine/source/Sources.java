@@ -1,5 +1,7 @@
 package io.tidemark.engine.source;
 
+import java.time.Duration;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -8,6 +10,9 @@ import io.tidemark.timeline.state.SourceName;
 
 /** The catalogs that a node was started with, and the means to read their tables. It never writes to them. */
 public interface Sources {
+    /** The least mean gap between a node's looks at one table. However many reads there are, the catalog has others to serve. */
+    Duration GAP_OF_LOOKS = Duration.ofMillis(20);
+
     Sources NONE = new Sources() {
         @Override
         public SourceHead look(SourceName name) {

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,9 +30,6 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** A node's catalogs. Concurrent looks at one table share a request. */
 public final class IcebergSources implements Sources, AutoCloseable {
-    /** From the start of one look to the next. However many reads there are, the catalog has others to serve. */
-    private static final Duration LEAST_GAP = Duration.ofMillis(20);
-
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
 
     /** What a failed connection may repeat of its address. */
@@ -76,8 +72,9 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     + catalogs.keySet() + ". Start every server with --catalog " + name.catalog() + "=FILE.");
         }
         try {
-            return scheduler.await(
-                    looks.computeIfAbsent(name, _ -> pacedLooks(catalog, name)).next());
+            return scheduler.await(looks.computeIfAbsent(
+                            name, _ -> new SharedRuns<>(scheduler, Sources.GAP_OF_LOOKS, () -> load(catalog, name)))
+                    .next());
         } catch (TidemarkException e) {
             looks.remove(name);
             throw e;
@@ -96,18 +93,6 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     private StoreFileIO guarded(ObjectStore store) {
         return new StoreFileIO(store, path -> policy.check(IcebergPaths.toUri(path)));
-    }
-
-    private SharedRuns<TableMetadata> pacedLooks(SourceCatalog catalog, SourceName name) {
-        AtomicLong lastNanos = new AtomicLong(scheduler.nanoTime() - LEAST_GAP.toNanos());
-        return new SharedRuns<>(scheduler, () -> {
-            Duration early = LEAST_GAP.minus(scheduler.since(lastNanos.get()));
-            if (early.isPositive()) {
-                scheduler.sleep(early);
-            }
-            lastNanos.set(scheduler.nanoTime());
-            return load(catalog, name);
-        });
     }
 
     private TableMetadata load(SourceCatalog catalog, SourceName name) {

@@ -36,7 +36,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
     List<Route> routes() {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
-                        .withQuery("at", "at_time", "snapshot_id", "columns", "column", "limit", "after"),
+                        .withQuery("at", "at_time", "snapshot_id", "max_lag_ms", "columns", "column", "limit", "after"),
                 Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup)
                         .needing(Access.READ),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
@@ -55,7 +55,8 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
         ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
-        try (Answer answer = read(exchange, options, reader -> reader.scan(options))) {
+        Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
+        try (Answer answer = read(exchange, options, maxLag, reader -> reader.scan(options))) {
             nameSnapshot(exchange, answer.instant());
             reply.send(answer, false, false);
         }
@@ -82,6 +83,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 "at",
                 "snapshot_id",
                 "at_time",
+                "max_lag_ms",
                 "columns",
                 "limit",
                 "after",
@@ -91,6 +93,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 "explain");
         RowReply reply = new RowReply(exchange, scheduler);
         ReadOptions options = lookupOptions(exchange, request);
+        Duration maxLag = maxLag(request.integer("max_lag_ms", 0));
         boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
             throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");
@@ -103,7 +106,8 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
             }
             ReadMemory.reserveCount(exchange);
-            Count count = read(exchange, options, reader -> reader.count(Paths.index(exchange), condition, options));
+            Count count =
+                    read(exchange, options, maxLag, reader -> reader.count(Paths.index(exchange), condition, options));
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
                     .put("count", count.count())
@@ -113,8 +117,8 @@ record ReadRoutes(Server server, Scheduler scheduler) {
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
-        Supplier<Answer> lookup =
-                () -> read(exchange, options, reader -> reader.lookup(Paths.index(exchange), condition, options));
+        Supplier<Answer> lookup = () ->
+                read(exchange, options, maxLag, reader -> reader.lookup(Paths.index(exchange), condition, options));
         try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
             nameSnapshot(exchange, answer.instant());
             reply.send(answer, true, explain);
@@ -142,6 +146,7 @@ record ReadRoutes(Server server, Scheduler scheduler) {
         return read(
                 exchange,
                 at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),
+                Duration.ZERO,
                 reader -> reader.verify(Paths.index(exchange), at.orElse(null)));
     }
 
@@ -151,11 +156,15 @@ record ReadRoutes(Server server, Scheduler scheduler) {
                 .ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
     }
 
-    private <T> T read(Exchange exchange, ReadOptions options, Function<TableReader, T> question) {
+    private static Duration maxLag(Optional<Long> millis) {
+        return Duration.ofMillis(millis.orElse(0L));
+    }
+
+    private <T> T read(Exchange exchange, ReadOptions options, Duration maxLag, Function<TableReader, T> question) {
         String table = Paths.table(exchange);
         return CurrentTable.call(server, table, () -> {
             if (options.at() == null && options.after() == null) {
-                server.source(table).catchUp();
+                server.source(table).catchUpWithin(maxLag);
             }
             return question.apply(server.reader(table));
         });

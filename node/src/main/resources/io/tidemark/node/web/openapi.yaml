@@ -310,6 +310,7 @@ paths:
         - {name: at, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: at_time, in: query, schema: {type: string, format: date-time}}
         - {name: snapshot_id, in: query, description: For a followed table, schema: {$ref: "#/components/schemas/Long"}}
+        - {name: max_lag_ms, in: query, description: How far a followed table may be behind its source, schema: {$ref: "#/components/schemas/Long"}}
         - {name: columns, in: query, explode: false, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: column, in: query, description: Once for each column, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
@@ -778,6 +779,7 @@ components:
         at: {$ref: "#/components/schemas/Long"}
         at_time: {type: string, format: date-time}
         snapshot_id: {type: [integer, string], format: int64, description: For a followed table}
+        max_lag_ms: {type: integer, format: int64, minimum: 0, description: How far a followed table may be behind its source}
         columns: {$ref: "#/components/schemas/Texts"}
         limit: {$ref: "#/components/schemas/Long"}
         after: {type: string, description: The next of an earlier reply}

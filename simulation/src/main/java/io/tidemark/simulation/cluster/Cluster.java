@@ -55,7 +55,7 @@ public final class Cluster {
         this.network = new Network(world, faults);
         this.table = new TableDefinition(TABLE, schema, retention);
         this.settings = settings;
-        this.source = new ModelSource(schema, objects);
+        this.source = new ModelSource(schema, objects, world::nanos);
         this.oracles = new Oracles(world, objects, TABLE, schema);
     }
 

@@ -11,8 +11,13 @@ final class FollowMutations {
                     "Join the look that is under way",
                     new Edit(
                             "SharedRuns",
-                            "waiting = null; running = taken != null;",
-                            "running = taken != null; if (taken != null) taken.whenComplete((value, failure) -> waiting = null);")),
+                            "waiting = null; return taken;",
+                            "taken.whenComplete((value, failure) -> waiting = null); return taken;")),
+            new Mutation(
+                    "follow-lag",
+                    "A read that accepts a lag counts it from when the last look at the source began",
+                    "Count it from when the catching up ended",
+                    new Edit("SourceView", "caughtUpNanos = startNanos;", "caughtUpNanos = scheduler.nanoTime();")),
             new Mutation(
                     "follow-confirmed",
                     "A sequencer that agrees with the source confirms that it still leads",

@@ -1,5 +1,9 @@
 package io.tidemark.simulation.source;
 
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.function.LongSupplier;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.source.SourceFile;
@@ -53,10 +57,13 @@ public final class ModelSource {
     private final Map<Long, Version> everCommitted = new TreeMap<>();
     private final Map<Long, Version> retained = new TreeMap<>();
     private final List<Version> everCurrent = new ArrayList<>();
+    private final NavigableMap<Long, Integer> placeByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
+    private final LongSupplier nanos;
     private final Set<String> deleted = new HashSet<>();
     private boolean away;
 
-    public ModelSource(Schema schema, ObjectStore objects) {
+    public ModelSource(Schema schema, ObjectStore objects, LongSupplier nanos) {
+        this.nanos = nanos;
         this.objects = objects;
         this.schema = schema;
         Version empty = new Version(SourceSnapshot.none(0), 0, List.of(), List.of());
@@ -73,6 +80,12 @@ public final class ModelSource {
     /** The ids of the snapshots that have been current, in turn. */
     public List<Long> history() {
         return everCurrent.stream().map(version -> version.snapshot.id()).toList();
+    }
+
+    /** Where in the {@link #history} the snapshot is that was current that long ago. */
+    public int placeInHistory(Duration ago) {
+        return Objects.requireNonNull(placeByNanos.floorEntry(nanos.getAsLong() - ago.toNanos()))
+                .getValue();
     }
 
     public void setAway(boolean isAway) {
@@ -126,6 +139,7 @@ public final class ModelSource {
     void makeCurrent(Version version) {
         everCommitted.put(version.snapshot.id(), version);
         retained.put(version.snapshot.id(), version);
+        placeByNanos.put(nanos.getAsLong(), everCurrent.size());
         everCurrent.add(version);
     }
 

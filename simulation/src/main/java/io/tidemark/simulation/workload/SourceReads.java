@@ -89,12 +89,13 @@ final class SourceReads {
     }
 
     private void readLatest() {
-        int current = source.history().size() - 1;
+        Duration maxLag = Duration.ofMillis(dice.among(0, 0, 0, 300, 2_000));
+        int oldest = source.placeInHistory(maxLag);
         Reply reply = client.ask("latest", (server, _) -> {
-            server.source(Cluster.TABLE).catchUp();
+            server.source(Cluster.TABLE).catchUpWithin(maxLag);
             return scan(server, ReadOptions.LATEST);
         });
-        check(reply, source.history().subList(current, source.history().size()));
+        check(reply, source.history().subList(oldest, source.history().size()));
     }
 
     private static Reply scan(Server server, ReadOptions options) {

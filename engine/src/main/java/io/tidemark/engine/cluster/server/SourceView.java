@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.source.Sources;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
@@ -14,17 +16,26 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
 public final class SourceView {
+    /**
+     * Reads are held back here, where those that come meanwhile can still join. Held at the catalog's client they would wait
+     * for two turns, so this leaves that some room for the follower's own looks.
+     */
+    private static final Duration GAP_OF_CATCH_UPS = Sources.GAP_OF_LOOKS.plusMillis(2);
+
     private final HostedTable table;
     private final Scheduler scheduler;
     private final SharedRuns<Long> catchUps;
+    /** When the last catching up that succeeded here began. */
+    private volatile @Nullable Long caughtUpNanos;
 
     SourceView(HostedTable table, Scheduler scheduler) {
         this.table = table;
         this.scheduler = scheduler;
-        this.catchUps = new SharedRuns<>(scheduler, () -> ask(new FollowCommand.CatchUp()));
+        this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
     }
 
     public boolean followed() {
@@ -41,6 +52,17 @@ public final class SourceView {
     public void catchUp() {
         if (followed()) {
             scheduler.await(catchUps.next());
+        }
+    }
+
+    /** After this, such a read has every commit that was acknowledged that long before the call. Steady reads never wait. */
+    public void catchUpWithin(Duration maxLag) {
+        Duration lag = caughtUpNanos instanceof Long nanos ? scheduler.since(nanos) : maxLag;
+        if (lag.compareTo(maxLag) >= 0) {
+            catchUp();
+        } else if (lag.multipliedBy(2).compareTo(maxLag) > 0) {
+            // If it fails, a later read waits for one of its own, and gets the error.
+            var unused = catchUps.next();
         }
     }
 
@@ -118,6 +140,13 @@ public final class SourceView {
                 .map(snapshot ->
                         Objects.requireNonNullElse(state.snapshots().higherKey(snapshot.instant()), state.instant() + 1)
                                 - 1);
+    }
+
+    private long askToCatchUp() {
+        long startNanos = scheduler.nanoTime();
+        long instant = ask(new FollowCommand.CatchUp());
+        caughtUpNanos = startNanos;
+        return instant;
     }
 
     private long ask(FollowCommand command) {
