@@ -5,7 +5,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetFiles;
-import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.schema.Column;
@@ -61,21 +60,11 @@ public record Readers(
     }
 
     public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {
-        forEach(parquet.open(file.source()).keys(columns), visitor);
+        parquet.open(file.source()).keys(columns).forEach(visitor);
     }
 
     /** Gives the keys that the file's rows have in the index's runs. */
     public void forEachEntry(DataFile file, IndexSpec index, KeyVisitor visitor) {
-        forEach(index.entries(parquet.open(file.source())), visitor);
-    }
-
-    private static void forEach(KeyScan scan, KeyVisitor visitor) {
-        int[] rowsBefore = {0};
-        scan.run(keys -> {
-            for (int i = 0; i < keys.count(); i++) {
-                visitor.visit(rowsBefore[0] + i, keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
-            }
-            rowsBefore[0] += keys.count();
-        });
+        index.entries(parquet.open(file.source())).forEach(visitor);
     }
 }

@@ -4,7 +4,6 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
-import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
@@ -36,7 +35,7 @@ final class DebtScan {
     /** As from a run, the positions for a hash index are only candidates. */
     void find(DataFile file, IntConsumer positions) {
         if (index.layout() != Layout.HASH || file.rows() > MAX_ROWS_TO_KEEP) {
-            forEachKey(file, (position, bytes, start, end) -> {
+            new DebtEntries(readers, index.columns(), List.of()).forEach(file, (position, bytes, start, end) -> {
                 if (ranges.contains(bytes, start, end)) {
                     positions.accept(position);
                 }
@@ -61,8 +60,9 @@ final class DebtScan {
 
     private long[] sortedEntries(DataFile file) {
         long[] entries = new long[file.rows()];
-        forEachKey(
+        readers.forEachKey(
                 file,
+                index.columns(),
                 (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position));
         Arrays.sort(entries);
         return entries;
@@ -70,9 +70,5 @@ final class DebtScan {
 
     private static long entry(long hash, int position) {
         return (hash << POSITION_BITS | position) & Long.MAX_VALUE;
-    }
-
-    private void forEachKey(DataFile file, KeyVisitor visitor) {
-        readers.forEachKey(file, index.columns(), visitor);
     }
 }

@@ -59,6 +59,19 @@ class EntryLookupTest {
     }
 
     @Test
+    void aFileInDebtIsReadOnceForAllLookups() {
+        table.createIndex("covering", "postcode", "version");
+        table.commit(List.of(new HandDrivenTable.Batch(List.of(rows(0, 2_000, 7)), false)), false);
+        TableReader cached = new TableReader(table.contextWithCache(64 << 20), table);
+        assertThat(drain(cached.lookup("covering", _ -> ALL, LATEST))).hasSize(2_000);
+
+        table.store.delete(List.of(table.fresh().retainedFiles().findFirst().orElseThrow().source().location()));
+
+        assertThat(drain(cached.lookup("covering", _ -> Condition.equalTo(new Object[] {"P3"}), LATEST)))
+                .containsExactly(List.of("id3", "P3", 7L));
+    }
+
+    @Test
     void aShortScanFetchesOnlyWhatItNeeds() {
         table.upsert(rows(0, 20_000, 0));
         table.upsert(rows(0, 5, 1));

@@ -13,12 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads back, one at a time, the values that a {@link KeyBuffer} has made one key of. */
 public final class KeyReader {
+    private interface Maker {
+        Object make(byte[] source, int start, int length);
+    }
+
     private final byte[] bytes;
     private final ByteBuffer rest;
 
-    public KeyReader(byte[] key) {
-        this.bytes = key;
-        this.rest = ByteBuffer.wrap(key);
+    /** The key runs from {@code start} to the end of the bytes. */
+    public KeyReader(byte[] bytes, int start) {
+        this.bytes = bytes;
+        this.rest = ByteBuffer.wrap(bytes).position(start);
     }
 
     /** Throws {@link IllegalArgumentException} for text that is not UTF-8. */
@@ -30,11 +35,8 @@ public final class KeyReader {
             return decimal(decimal);
         }
         return switch ((Type.Primitive) type) {
-            case STRING -> {
-                byte[] text = last ? remainder() : unescaped();
-                yield Values.ofUtf8(text, 0, text.length);
-            }
-            case BINARY -> last ? remainder() : unescaped();
+            case STRING -> variable(last, Values::ofUtf8);
+            case BINARY -> variable(last, (source, start, length) -> Arrays.copyOfRange(source, start, start + length));
             case LONG -> Long.valueOf(nextLong());
             case INT -> Integer.valueOf(nextInt());
             case DOUBLE -> {
@@ -71,23 +73,27 @@ public final class KeyReader {
         return new BigDecimal(new BigInteger(digits), type.scale());
     }
 
-    private byte[] remainder() {
+    private Object variable(boolean last, Maker maker) {
         int start = rest.position();
-        return Arrays.copyOfRange(bytes, bytes[start] == 0 ? start + 1 : start, bytes.length);
-    }
-
-    private byte[] unescaped() {
-        int start = rest.position();
+        if (last) {
+            int first = bytes[start] == 0 ? start + 1 : start;
+            return maker.make(bytes, first, bytes.length - first);
+        }
         int end = start;
-        while (bytes[end] != KeyBuffer.TERMINATOR) {
+        while ((bytes[end] & ~KeyBuffer.ESCAPE) != 0) {
             end++;
         }
+        if (bytes[end] == KeyBuffer.TERMINATOR) {
+            rest.position(end + 1);
+            return maker.make(bytes, start, end - start);
+        }
+        end = CoveringKeys.endOfKey(bytes, end, bytes.length) - 1;
         rest.position(end + 1);
         byte[] value = new byte[end - start];
         int length = 0;
         for (int at = start; at < end; at++) {
             value[length++] = bytes[at] == KeyBuffer.ESCAPE ? (byte) (bytes[++at] - 1) : bytes[at];
         }
-        return length == value.length ? value : Arrays.copyOf(value, length);
+        return maker.make(value, 0, length);
     }
 }

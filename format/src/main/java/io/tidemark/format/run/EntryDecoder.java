@@ -1,5 +1,8 @@
 package io.tidemark.format.run;
 
+import io.tidemark.format.key.CoveringKeys;
+import java.util.Arrays;
+
 import io.tidemark.format.key.KeyReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -12,14 +15,16 @@ public final class EntryDecoder {
     private final IndexSpec index;
     private final List<Column> wanted;
     private final int[] places;
-    private final int entryColumns;
+    private final int firstPlace;
+    private final int endPlace;
 
     /** The index must {@linkplain IndexSpec#holds hold} the columns. */
     public EntryDecoder(IndexSpec index, List<Column> wanted) {
         this.index = index;
         this.wanted = wanted;
         this.places = wanted.stream().mapToInt(index::placeOf).toArray();
-        this.entryColumns = index.entryColumns().size();
+        this.firstPlace = Arrays.stream(places).min().orElse(0);
+        this.endPlace = Arrays.stream(places).max().orElse(-1) + 1;
     }
 
     /** Throws {@link IllegalArgumentException} for text that is not UTF-8. */
@@ -27,7 +32,7 @@ public final class EntryDecoder {
     public Object[] decode(byte[] entry) {
         Object[] row = new Object[places.length];
         if (row.length > 0) {
-            Object[] all = allValues(entry);
+            Object[] all = values(entry);
             for (int i = 0; i < row.length; i++) {
                 // A followed table's index holds an int as a long.
                 row[i] = wanted.get(i).type() == Type.Primitive.INT && all[places[i]] instanceof Long wide
@@ -38,19 +43,24 @@ public final class EntryDecoder {
         return row;
     }
 
-    private @Nullable Object[] allValues(byte[] entry) {
-        @Nullable Object[] values = new Object[entryColumns];
-        KeyReader reader = new KeyReader(entry);
-        KeyReader key = index.covering()
-                ? new KeyReader((byte[]) Objects.requireNonNull(reader.next(Type.Primitive.BINARY, false)))
-                : reader;
-        read(key, index.columns(), values, 0);
-        read(reader, index.carried(), values, index.columns().size());
+    /** By place, as far as they are wanted. */
+    private @Nullable Object[] values(byte[] entry) {
+        @Nullable Object[] values = new Object[endPlace];
+        int indexed = index.columns().size();
+        if (firstPlace < indexed) {
+            byte[] key = index.covering()
+                    ? (byte[]) Objects.requireNonNull(new KeyReader(entry, 0).next(Type.Primitive.BINARY, false))
+                    : entry;
+            read(new KeyReader(key, 0), index.columns(), values, 0);
+        }
+        if (endPlace > indexed) {
+            read(new KeyReader(entry, CoveringKeys.endOfKey(entry, 0, entry.length)), index.carried(), values, indexed);
+        }
         return values;
     }
 
     private static void read(KeyReader reader, List<Column> columns, @Nullable Object[] values, int first) {
-        for (int i = 0; i < columns.size(); i++) {
+        for (int i = 0; i < columns.size() && first + i < values.length; i++) {
             values[first + i] = reader.next(columns.get(i).type(), i == columns.size() - 1);
         }
     }

@@ -98,6 +98,10 @@ final class TailSegment {
     @Nullable
     TailEntry firstAfter(long hash, WriteOrder place) {
         long prefix = prefix(hash);
+        // Nearly every probe is a miss, which is quicker to see than where the place lies.
+        if (!hasPrefix(prefix, entries.ceiling(prefix))) {
+            return null;
+        }
         int before = writesThrough(place);
         return before < size() ? write(prefix, entries.ceiling(prefix + before)) : null;
     }
@@ -133,12 +137,16 @@ final class TailSegment {
         return keptBits(hash) << ORDINAL_BITS;
     }
 
+    private static boolean hasPrefix(long prefix, long entry) {
+        return entry >>> ORDINAL_BITS == prefix >>> ORDINAL_BITS;
+    }
+
     /** Null unless the entry has this hash. */
     private @Nullable TailEntry write(long prefix, long entry) {
-        long ordinal = entry - prefix;
-        if (ordinal < 0 || ordinal >= MAX_KEYS) {
+        if (!hasPrefix(prefix, entry)) {
             return null;
         }
+        long ordinal = entry - prefix;
         int found = Arrays.binarySearch(spanStarts, (int) ordinal);
         int spanIndex = found >= 0 ? found : -found - 2;
         Span span = spans.get(spanIndex);

@@ -1,5 +1,11 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.format.key.HashFilter;
+import io.tidemark.format.key.KeyHash;
+import java.util.HashMap;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -20,12 +26,18 @@ import java.util.Map;
 /** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
 public final class DeleteLogReader {
     private static final int PARALLEL_SHARDS = 32;
+    private static final int PARALLEL_FILTERS = 8;
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+    /** A search that needs one block in this many reads them all, and leaves a filter of their addresses. */
+    private static final int BLOCKS_PER_BLOCK_NEEDED = 8;
 
     private record HeadKey(Slice origin) implements CacheKey {}
 
     private record SectionKey(Slice origin) implements CacheKey {}
 
-    private record Section(DeleteLogFormat.Head head, int number) {}
+    private record FilterKey(Slice origin) implements CacheKey {}
+
+    private record Section(DeleteLogFormat.Head head, int number, AddressRanges wanted) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -39,12 +51,30 @@ public final class DeleteLogReader {
 
     /** The deletes of single rows, as address, instant and doubt, in no order. What it reads stays cached. */
     public DigestRows of(List<DeleteLogShard> shards, long[] ascendingAddresses) {
-        return read(shards, AddressRanges.exactly(ascendingAddresses), true);
+        AddressRanges all = AddressRanges.exactly(ascendingAddresses);
+        List<DeleteLogFormat.Head> heads = heads(touched(shards, all), true);
+        Map<Slice, HashFilter> filters = filters(heads, all);
+        return read(
+                heads.stream()
+                        .flatMap(head ->
+                                blocksIn(
+                                        head,
+                                        passing(
+                                                head.shard(),
+                                                all,
+                                                filters.get(head.shard().slice())))
+                                        .stream())
+                        .toList(),
+                true);
     }
 
     /** The same for long ranges, which would push the blocks of lookups out of the cache. */
     public DigestRows in(List<DeleteLogShard> shards, AddressRanges ranges) {
-        return read(shards, ranges, false);
+        return read(
+                heads(touched(shards, ranges), false).stream()
+                        .flatMap(head -> blocksIn(head, ranges).stream())
+                        .toList(),
+                false);
     }
 
     /** Puts what every lookup needs of the shards into the cache. */
@@ -52,21 +82,69 @@ public final class DeleteLogReader {
         heads(shards, true);
     }
 
-    private DigestRows read(List<DeleteLogShard> shards, AddressRanges ranges, boolean keep) {
-        List<Section> blocks = new ArrayList<>();
-        heads(
-                        shards.stream()
-                                .filter(shard -> ranges.touch(shard.first(), shard.last()))
-                                .toList(),
-                        keep)
-                .forEach(head -> addBlocks(head, ranges, blocks));
+    private static List<DeleteLogShard> touched(List<DeleteLogShard> shards, AddressRanges ranges) {
+        return shards.stream()
+                .filter(shard -> ranges.touch(shard.first(), shard.last()))
+                .toList();
+    }
+
+    /** Rows that lie all over a table are in nearly every block of the log, though hardly any of them is dead. */
+    private Map<Slice, HashFilter> filters(List<DeleteLogFormat.Head> heads, AddressRanges rows) {
+        Map<Slice, HashFilter> filters = new HashMap<>();
+        List<DeleteLogFormat.Head> due = new ArrayList<>();
+        for (DeleteLogFormat.Head head : heads) {
+            HashFilter cached = cache.ifPresent(new FilterKey(head.shard().slice()));
+            if (cached != null) {
+                filters.put(head.shard().slice(), cached);
+            } else if (rows.from().length > 1
+                    && blocksIn(head, rows).size() * BLOCKS_PER_BLOCK_NEEDED >= head.firstAddresses().length) {
+                due.add(head);
+            }
+        }
+        Iterator<HashFilter> made = scheduler
+                .map(
+                        due,
+                        PARALLEL_FILTERS,
+                        head -> cache.get(
+                                new FilterKey(head.shard().slice()), () -> makeFilter(head), HashFilter::memoryBytes))
+                .iterator();
+        due.forEach(head -> filters.put(head.shard().slice(), made.next()));
+        return filters;
+    }
+
+    private HashFilter makeFilter(DeleteLogFormat.Head head) {
+        DeleteLogShard shard = head.shard();
+        HashFilter filter = new HashFilter(shard.deletes(), KeyHash.BITS);
+        List<Section> blocks = blocksIn(head, AddressRanges.of(shard.first(), shard.last() + 1));
+        Iterator<ByteBuffer> bodies = open(blocks, false).iterator();
+        blocks.forEach(block -> visit(block, bodies.next(), (address, instant, doubt) -> filter.add(hash(address))));
+        return filter;
+    }
+
+    private static AddressRanges passing(DeleteLogShard shard, AddressRanges rows, @Nullable HashFilter filter) {
+        return filter == null
+                ? rows
+                : AddressRanges.exactly(Arrays.stream(
+                                rows.from(),
+                                rows.firstEndingAfter(shard.first()),
+                                rows.firstEndingAfter(shard.last() + 1))
+                        .filter(address -> filter.mayContain(hash(address)))
+                        .toArray());
+    }
+
+    private static long hash(long address) {
+        long mixed = address * MIXER;
+        return (mixed ^ mixed >>> Integer.SIZE) * MIXER >>> (Long.SIZE - KeyHash.BITS);
+    }
+
+    private DigestRows read(List<Section> blocks, boolean keep) {
         List<ByteBuffer> bodies = open(blocks, keep);
         List<Section> doubted = new ArrayList<>();
         List<ByteBuffer> doubtedBodies = new ArrayList<>();
         DigestRows found = new DigestRows();
         for (int i = 0; i < blocks.size(); i++) {
             boolean[] anyDoubt = {false};
-            visit(blocks.get(i), bodies.get(i), ranges, (address, instant, doubt) -> {
+            visit(blocks.get(i), bodies.get(i), (address, instant, doubt) -> {
                 if (doubt < 0) {
                     found.add(address, instant, KeyDigest.NONE);
                 }
@@ -79,12 +157,12 @@ public final class DeleteLogReader {
         }
         List<ByteBuffer> digests = open(
                 doubted.stream()
-                        .map(block -> new Section(block.head(), block.head().digestsOf(block.number())))
+                        .map(block -> new Section(block.head(), block.head().digestsOf(block.number()), block.wanted()))
                         .toList(),
                 keep);
         for (int i = 0; i < doubted.size(); i++) {
             ByteBuffer ofBlock = digests.get(i);
-            visit(doubted.get(i), doubtedBodies.get(i), ranges, (address, instant, doubt) -> {
+            visit(doubted.get(i), doubtedBodies.get(i), (address, instant, doubt) -> {
                 if (doubt >= 0) {
                     found.add(address, instant, DeleteLogFormat.digest(ofBlock, doubt));
                 }
@@ -94,7 +172,8 @@ public final class DeleteLogReader {
     }
 
     /** The deletes of one address may go on into the next block. */
-    private static void addBlocks(DeleteLogFormat.Head head, AddressRanges ranges, List<Section> blocks) {
+    private static List<Section> blocksIn(DeleteLogFormat.Head head, AddressRanges ranges) {
+        List<Section> blocks = new ArrayList<>();
         long[] firsts = head.firstAddresses();
         int block = 0;
         for (int range = ranges.firstEndingAfter(firsts[0]);
@@ -104,12 +183,14 @@ public final class DeleteLogReader {
             long from = ranges.from()[range];
             block = Math.max(block, Search.first(block, firsts.length, i -> firsts[i] >= from) - 1);
             for (; block < firsts.length && firsts[block] < ranges.to()[range]; block++) {
-                blocks.add(new Section(head, block));
+                blocks.add(new Section(head, block, ranges));
             }
         }
+        return blocks;
     }
 
-    private static void visit(Section block, ByteBuffer body, AddressRanges ranges, DeleteLogFormat.Visitor wanted) {
+    private static void visit(Section block, ByteBuffer body, DeleteLogFormat.Visitor wanted) {
+        AddressRanges ranges = block.wanted();
         int[] range = {ranges.firstEndingAfter(block.head().firstAddresses()[block.number()])};
         block.head().visit(block.number(), body.duplicate(), (address, instant, doubt) -> {
             while (range[0] < ranges.to().length && ranges.to()[range[0]] <= address) {

@@ -1,5 +1,7 @@
 package io.tidemark.format.vector;
 
+import java.util.Arrays;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,26 @@ class DeleteLogTest {
         assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(1);
         assertThat(reader.of(shards, new long[] {50_000}).digest(0)).isEqualTo(new KeyDigest(25_000, 1));
         assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(2);
+    }
+
+    @Test
+    void rowsFromAllOverLeaveAFilterThatSparesLaterSearchesTheirBlocks() {
+        List<DeleteLogShard> shards = write(LongStream.range(0, 600_000)
+                .mapToObj(row -> new Delete(2 * row, 1, KeyDigest.NONE))
+                .toList());
+        long[] live = LongStream.range(0, 2_000).map(row -> 600 * row + 1).toArray();
+        long stored = shards.stream().mapToLong(shard -> shard.slice().length()).sum();
+
+        assertThat(reader.of(shards, new long[] {1}).size()).isZero();
+        assertThat(counted.count(RequestKind.READ).bytes()).isLessThan(stored / 10);
+        assertThat(reader.of(shards, live).size()).isZero();
+        long before = counted.count(RequestKind.READ).bytes();
+        long[] others = LongStream.range(0, 20).map(row -> 60_000 * row + 3).toArray();
+
+        assertThat(reader.of(shards, others).size()).isZero();
+        assertThat(counted.count(RequestKind.READ).bytes()).isEqualTo(before);
+        assertThat(deletes(reader.of(shards, new long[] {4_501, 4_502})))
+                .containsExactly(new Delete(4_502, 1, KeyDigest.NONE));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.format.key.KeyVisitor;
+
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
@@ -47,6 +49,15 @@ public final class KeyScan {
 
     public void run(Consumer<KeyBatch> consumer) {
         run(0, Integer.MAX_VALUE, consumer);
+    }
+
+    /** Gives each key with its row's position. */
+    public void forEach(KeyVisitor visitor) {
+        int[] rowsBefore = {0};
+        run(keys -> {
+            keys.forEach(rowsBefore[0], visitor);
+            rowsBefore[0] += keys.count();
+        });
     }
 
     /** Gives only the rows from one position up to another, and decodes only the pages that hold them. */

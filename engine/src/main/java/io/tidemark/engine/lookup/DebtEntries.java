@@ -1,0 +1,57 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.DataFile;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Gives the entries of a file that no run covers yet. Every lookup needs them until a worker has indexed the file, as with
+ * each new file of a followed table, so those of a small one are read once and kept.
+ */
+record DebtEntries(Readers readers, List<Column> columns, List<Column> carried) {
+    private static final int MOST_ROWS_TO_KEEP = 1 << 18;
+    private static final int SHARE_OF_CACHE = 16;
+
+    private record Key(ParquetSource origin, List<Column> columns, List<Column> carried) implements CacheKey {}
+
+    void forEach(DataFile file, KeyVisitor visitor) {
+        Optional<KeyBatch> kept = file.rows() > MOST_ROWS_TO_KEEP
+                ? Optional.empty()
+                : readers.cache().get(new Key(file.source(), columns, carried), () -> read(file), DebtEntries::bytesOf);
+        if (kept.isPresent()) {
+            kept.get().forEach(0, visitor);
+        } else {
+            scan(file).forEach(visitor);
+        }
+    }
+
+    /** Empty if they take too much room. */
+    private Optional<KeyBatch> read(DataFile file) {
+        long room = Math.min(Integer.MAX_VALUE / 4, readers.cache().budgetBytes() / SHARE_OF_CACHE);
+        KeyBuffer all = new KeyBuffer();
+        scan(file).run(batch -> {
+            for (int i = 0; i < batch.count() && all.sizeInBytes() <= room; i++) {
+                all.putEncoded(batch, i);
+                all.endKey();
+            }
+        });
+        return Optional.of(all.batch()).filter(_ -> all.sizeInBytes() <= room);
+    }
+
+    private KeyScan scan(DataFile file) {
+        return readers.parquet().open(file.source()).entries(columns, carried);
+    }
+
+    private static long bytesOf(Optional<KeyBatch> kept) {
+        return kept.map(batch -> batch.bytes().length + (long) Integer.BYTES * batch.offsets().length)
+                .orElse(0L);
+    }
+}
