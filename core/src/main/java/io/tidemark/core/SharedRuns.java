@@ -1,7 +1,6 @@
 package io.tidemark.core;
 
 import java.time.Duration;
-
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,6 +1,7 @@
 package io.tidemark.interop;
 
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.interop.covered.CoveredBench;
 import io.tidemark.node.local.LocalCluster;
 import java.net.URI;
 import picocli.CommandLine;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
-        subcommands = {AppendBench.class, FollowBench.class, SparkBench.class, SqlBench.class})
+        subcommands = {AppendBench.class, CoveredBench.class, FollowBench.class, SparkBench.class, SqlBench.class})
 public final class InteropBench {
     private InteropBench() {}
 
@@ -22,7 +23,7 @@ public final class InteropBench {
                 .execute(arguments));
     }
 
-    static TidemarkClient connect(LocalCluster cluster) {
+    public static TidemarkClient connect(LocalCluster cluster) {
         return TidemarkClient.builder(
                         cluster.serverUrls().stream().map(URI::create).toList())
                 .build();

@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Starts numbered operations when they are due, however slow earlier ones are. */
-final class OpenLoop {
+public final class OpenLoop {
     // Past this the loop falls behind, which still shows, because latency counts from the due time.
     private static final int MAX_RUNNING = 2_000;
 
-    interface Operation {
+    public interface Operation {
         void run(int number, long dueNanos);
     }
 
@@ -22,7 +22,8 @@ final class OpenLoop {
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private final CompletableFuture<?> dispatcher;
 
-    OpenLoop(Scheduler scheduler, IntFunction<Duration> due, Operation operation, Consumer<Throwable> onFailure) {
+    public OpenLoop(
+            Scheduler scheduler, IntFunction<Duration> due, Operation operation, Consumer<Throwable> onFailure) {
         this.scheduler = scheduler;
         long start = System.nanoTime();
         this.dispatcher = scheduler.start(() -> {
@@ -46,7 +47,7 @@ final class OpenLoop {
     }
 
     /** Starts no more, and waits for those that are running. */
-    void stop() {
+    public void stop() {
         stopping.complete(true);
         scheduler.await(dispatcher);
         slots.acquireUninterruptibly(MAX_RUNNING);

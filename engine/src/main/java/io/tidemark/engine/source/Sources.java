@@ -1,12 +1,11 @@
 package io.tidemark.engine.source;
 
-import java.time.Duration;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
+import java.time.Duration;
 
 /** The catalogs that a node was started with, and the means to read their tables. It never writes to them. */
 public interface Sources {

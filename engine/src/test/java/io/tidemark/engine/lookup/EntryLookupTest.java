@@ -65,7 +65,8 @@ class EntryLookupTest {
         TableReader cached = new TableReader(table.contextWithCache(64 << 20), table);
         assertThat(drain(cached.lookup("covering", _ -> ALL, LATEST))).hasSize(2_000);
 
-        table.store.delete(List.of(table.fresh().retainedFiles().findFirst().orElseThrow().source().location()));
+        table.store.delete(List.of(
+                table.fresh().retainedFiles().findFirst().orElseThrow().source().location()));
 
         assertThat(drain(cached.lookup("covering", _ -> Condition.equalTo(new Object[] {"P3"}), LATEST)))
                 .containsExactly(List.of("id3", "P3", 7L));

@@ -1,11 +1,10 @@
 package io.tidemark.format.run;
 
 import io.tidemark.format.key.CoveringKeys;
-import java.util.Arrays;
-
 import io.tidemark.format.key.KeyReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

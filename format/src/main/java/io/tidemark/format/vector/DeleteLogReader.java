@@ -1,16 +1,12 @@
 package io.tidemark.format.vector;
 
-import io.tidemark.format.key.HashFilter;
-import io.tidemark.format.key.KeyHash;
-import java.util.HashMap;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.Search;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.JoinedReads;
@@ -19,9 +15,12 @@ import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
 public final class DeleteLogReader {

@@ -1,12 +1,11 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.engine.source.Sources;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;

@@ -1,10 +1,9 @@
 package io.tidemark.format.parquet.read;
 
-import io.tidemark.format.key.KeyVisitor;
-
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
