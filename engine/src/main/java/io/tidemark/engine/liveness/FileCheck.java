@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class FileCheck {
     private final List<TailHit> hits = new ArrayList<>();
     private final List<Integer> hitPositions = new ArrayList<>();
     private @Nullable DeletionVector built;
+    private IntPredicate untouched = _ -> false;
 
     /** @param tail null if it has no write that the file is not settled past */
     FileCheck(DataFile file, DeletionVector folded, long instant, @Nullable TailSearch tail, long settledThrough) {
@@ -51,7 +53,12 @@ public final class FileCheck {
 
     /** Whether a row that is not yet known to be dead must be {@linkplain #offer offered}. */
     public boolean needsKey(int position) {
-        return tail != null || doubts.containsKey(position);
+        return (tail != null && !untouched.test(position)) || doubts.containsKey(position);
+    }
+
+    /** Gives positions whose keys are known to have no write in the tail. */
+    public void exemptFromTail(IntPredicate positions) {
+        untouched = positions;
     }
 
     /** Gives the record key of a row. What the tail says of it counts after {@link Liveness#confirm}. */

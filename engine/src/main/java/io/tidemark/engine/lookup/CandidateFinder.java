@@ -52,12 +52,6 @@ final class CandidateFinder {
         return files.test(fileId) && view.file(fileId) != null;
     }
 
-    boolean findsMoreThan(int count, long after) {
-        AddressWindow window = new AddressWindow(after, count, this::searches, _ -> false);
-        fill(window);
-        return window.finish().length == count && window.ceiling() != Address.AFTER_ALL;
-    }
-
     void fill(AddressWindow window) {
         fromTail.keySet().forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
         if (remaining.ranges().isEmpty()) {

@@ -17,6 +17,7 @@ final class Lookup implements ReadAhead.Reads {
     private static final int FIRST_WINDOW = 1 << 11;
     private static final int WINDOW_GROWTH = 16;
     static final int FIRST_BATCH = 32;
+    private static final int FULL_BATCH = 1 << 13;
 
     private final TableView view;
     private final CandidateFinder finder;
@@ -27,6 +28,7 @@ final class Lookup implements ReadAhead.Reads {
     private int windowSize;
     private long[] candidates = new long[0];
     private int next;
+    private boolean inFullBatches;
 
     private Lookup(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
@@ -43,6 +45,20 @@ final class Lookup implements ReadAhead.Reads {
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
                 view.readers().scheduler(), Batches.AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
+    }
+
+    /** For a lookup that needs few values or none, and has filled its first window. */
+    static Iterator<Row> rows(
+            TableView view,
+            CandidateFinder finder,
+            RowFetcher fetcher,
+            ReadTrace trace,
+            AddressWindow first,
+            long limit) {
+        Lookup lookup = new Lookup(view, finder, fetcher, trace, Address.BEFORE_ALL, limit);
+        lookup.take(first);
+        lookup.inFullBatches = true;
+        return new ReadAhead(view.readers().scheduler(), Batches.AHEAD, lookup);
     }
 
     @Override
@@ -65,6 +81,11 @@ final class Lookup implements ReadAhead.Reads {
         if (window.displacer().stream().anyMatch(address -> !fetcher.matches(address))) {
             window = search(id -> false);
         }
+        take(window);
+    }
+
+    private void take(AddressWindow window) {
+        inFullBatches = false;
         candidates = window.finish();
         trace.foundCandidates(candidates.length);
         next = 0;
@@ -81,7 +102,9 @@ final class Lookup implements ReadAhead.Reads {
 
     private long[] nextBatch() {
         int first = next;
-        next = batches.endOfNext(first, candidates.length, i -> candidates[i]);
+        next = inFullBatches
+                ? Math.min(candidates.length, first + FULL_BATCH)
+                : batches.endOfNext(first, candidates.length, i -> candidates[i]);
         return Arrays.copyOfRange(candidates, first, next);
     }
 }

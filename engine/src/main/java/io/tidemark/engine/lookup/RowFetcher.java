@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ final class RowFetcher {
     private final List<Column> keyedColumns;
     private final List<Column> hashedColumns;
     private final List<Column> keyColumns;
+
+    private @Nullable Supplier<LongPredicate> untouched;
 
     RowFetcher(
             TableView view,
@@ -86,6 +89,12 @@ final class RowFetcher {
         this.keyedColumns = union(plainColumns, keyColumns);
     }
 
+    /** Before the first fetch: gives the addresses of rows whose keys have no write in the tail. */
+    RowFetcher exempting(@Nullable Supplier<LongPredicate> rows) {
+        untouched = rows;
+        return this;
+    }
+
     /** Addresses must ascend, and name files that are in the table. */
     List<Row> fetch(long[] addresses) {
         List<Candidates> files = byFile(addresses);
@@ -102,6 +111,11 @@ final class RowFetcher {
                 ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions())
                 : null;
         List<FileCheck> checks = scheduler.await(checked);
+        if (untouched != null) {
+            LongPredicate exempt = untouched.get();
+            checks.forEach(check -> check.exemptFromTail(
+                    position -> exempt.test(Address.of(check.file().id(), position))));
+        }
         List<Want> wants = IntStream.range(0, files.size())
                 .mapToObj(i -> early != null
                         ? new Want(

@@ -34,8 +34,8 @@ import org.roaringbitmap.RoaringBitmap;
 public final class TableReader {
     private static final Duration REHEARSAL = Duration.ofSeconds(2);
 
-    /** A read of more rows than this has the tail settled first, and then needs no key of theirs. */
-    private static final int MOST_KEYS_FETCHED = 128;
+    /** A count of more rows than this has the tail settled first, which then takes little of its time. */
+    private static final int MOST_ROWS_PROBED = 1 << 16;
 
     private record Question(
             IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns, LongPredicate files) {}
@@ -49,6 +49,10 @@ public final class TableReader {
     private final CacheWarmer warmth;
     private final long smallRunRows;
     private final long mostTailKeys;
+    private final UntouchedRows untouched;
+
+    /** A count of up to this many rows simply reads their keys. */
+    private final long mostKeysFetched;
 
     public TableReader(NodeContext context, TableSource source) {
         this.context = context;
@@ -58,6 +62,8 @@ public final class TableReader {
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
         this.warmth = new CacheWarmer(readers, context.settings().smallRunRows());
+        this.untouched = new UntouchedRows(readers, source);
+        this.mostKeysFetched = 2 * context.settings().spreadPages();
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
     }
@@ -276,15 +282,35 @@ public final class TableReader {
         if (place.lastKey() instanceof byte[] key) {
             return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
         }
+        CandidateFinder finder = finder(view, question, trace);
         boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
-        if (needsNoValues
-                && limit > MOST_KEYS_FETCHED
-                && state.tail().unsettledBy(view.instant())
-                && finder(view, question, new ReadTrace(false)).findsMoreThan(MOST_KEYS_FETCHED, after)) {
-            view = views.at(views.settled(state, view.instant(), false), view.instant());
+        if (!needsNoValues || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
+            return Lookup.rows(view, finder, fetcher(view, question, fetches, trace), trace, after, limit);
+        }
+        boolean unsettled = view.state().tail().unsettledBy(view.instant());
+        AddressWindow first =
+                new AddressWindow(after, 2 * (int) Math.min(limit, MOST_ROWS_PROBED / 2), finder::searches, _ -> false);
+        finder.fill(first);
+        long[] candidates = first.finish();
+        boolean needsManyKeys = unsettled && candidates.length > mostKeysFetched;
+        Supplier<LongPredicate> exempt = needsManyKeys && candidates.length < MOST_ROWS_PROBED
+                ? untouched.among(view, candidates, mostKeysFetched)
+                : null;
+        if (needsManyKeys && exempt == null) {
+            TableView settled = views.at(views.settled(state, view.instant(), false), view.instant());
+            return Lookup.rows(
+                    settled,
+                    finder(settled, question, trace),
+                    fetcher(settled, question, fetches, trace),
+                    trace,
+                    after,
+                    limit);
+        }
+        if (exempt != null) {
+            trace.note(() -> "Workers probe the record-key index for the tail's keys, so few keys are fetched");
         }
         return Lookup.rows(
-                view, finder(view, question, trace), fetcher(view, question, fetches, trace), trace, after, limit);
+                view, finder, fetcher(view, question, fetches, trace).exempting(exempt), trace, first, limit);
     }
 
     private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadTrace trace) {

@@ -18,6 +18,8 @@ import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
+import io.tidemark.engine.lookup.ListKeptRanges;
+import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.settling.ScanUnindexedKeys;
@@ -47,6 +49,8 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(ListUnnamed.class),
     @JsonSubTypes.Type(FetchRows.class),
+    @JsonSubTypes.Type(ListKeptRanges.class),
+    @JsonSubTypes.Type(ProbeHashes.class),
     @JsonSubTypes.Type(ReadBounds.class),
     @JsonSubTypes.Type(DeleteObjects.class)
 })

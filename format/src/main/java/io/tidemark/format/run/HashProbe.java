@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /** Looks many hashes up in the shards of a hash run, by way of a worker's {@link IndexCopies}. */
 public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache, IndexCopies copies) {
@@ -65,6 +67,25 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
      * @param hashes ascend strictly
      */
     public List<Step> plan(List<ShardAddress> shards, HashRange kept, long[] hashes) {
+        if (!shards.isEmpty()) {
+            copies.noteProbed(shards.get(0).slice().location(), kept);
+        }
+        return plan(shards, kept, hashes, (stretch, hits) -> find(stretch, hashes, hits));
+    }
+
+    /** As {@link #plan}, but it makes no copy. Where it lacks one, it first tells how many requests that will take. */
+    public List<Step> planWithoutCopying(
+            List<ShardAddress> shards, HashRange kept, long[] hashes, IntConsumer beforeRequests) {
+        return plan(shards, kept, hashes, (stretch, hits) -> {
+            if (!findAtHand(stretch, hashes, hits)) {
+                List<Blocks> reads = readsFor(stretch, hashes);
+                beforeRequests.accept(reads.size());
+                reads.forEach(blocks -> findInStore(blocks, hashes, hits));
+            }
+        });
+    }
+
+    private List<Step> plan(List<ShardAddress> shards, HashRange kept, long[] hashes, BiConsumer<Blocks, Hits> find) {
         List<Step> steps = new ArrayList<>();
         for (ShardReader shard : scheduler.map(
                 shards,
@@ -75,27 +96,35 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
                 to = Math.min(end, (from / STRETCH_BLOCKS + 1) * STRETCH_BLOCKS);
                 Blocks stretch = new Blocks(shard, from, to);
                 if (stretch.firstProbe(hashes) < stretch.endProbe(hashes)) {
-                    steps.add(hits -> find(stretch, hashes, hits));
+                    steps.add(hits -> find.accept(stretch, hits));
                 }
             }
         }
         return steps;
     }
 
-    private void find(Blocks stretch, long[] hashes, Hits hits) {
+    /** Returns false unless the blocks are in memory or copied. */
+    private boolean findAtHand(Blocks stretch, long[] hashes, Hits hits) {
         if (stretch.shard().inMemory()) {
             findInStore(stretch, hashes, hits);
-            return;
+            return true;
         }
         IndexCopies.Copy copy = copies.find(stretch.slice());
         if (copy != null) {
             try {
                 copy.pages()
                         .find(hashes, stretch.firstProbe(hashes), stretch.endProbe(hashes), copy.bytes()::read, hits);
-                return;
+                return true;
             } catch (IOException lost) {
                 copies.drop(stretch.slice());
             }
+        }
+        return false;
+    }
+
+    private void find(Blocks stretch, long[] hashes, Hits hits) {
+        if (findAtHand(stretch, hashes, hits)) {
+            return;
         }
         List<Blocks> reads = readsFor(stretch, hashes);
         if (!copies.claim(stretch.slice(), reads.size())) {

@@ -1,10 +1,12 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.HashRange;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ public final class IndexCopies {
 
     record Copy(HashPages pages, Scratch.Kept bytes) {}
 
+    /** A range that this worker has probed for settling, and so is likely to have copies of. */
+    public record KeptRange(HashRange range, long idleMillis) {}
+
+    private record Probed(String location, HashRange range) {}
+
     private static final class Use {
         long requests;
         long usedNanos;
@@ -43,6 +50,7 @@ public final class IndexCopies {
     /** The least recently used first. */
     private final Map<Slice, Use> uses = new LinkedHashMap<>(16, 0.75f, true);
 
+    private final Map<Probed, Long> probedAtNanos = new LinkedHashMap<>();
     private final AtomicBoolean warned = new AtomicBoolean();
     private long usedBytes;
 
@@ -59,6 +67,24 @@ public final class IndexCopies {
     /** Nobody tells a worker that a run was merged, or that its range has gone to another. */
     public synchronized void forgetUnused() {
         evict(LONGEST_IDLE, -1);
+        probedAtNanos.values().removeIf(nanos -> scheduler.since(nanos).compareTo(LONGEST_IDLE) > 0);
+    }
+
+    /** Of the runs below a folder. */
+    public synchronized List<KeptRange> keptRanges(String folder) {
+        Map<HashRange, Long> idle = new LinkedHashMap<>();
+        probedAtNanos.forEach((probed, nanos) -> {
+            if (probed.location().startsWith(folder)) {
+                idle.merge(probed.range(), scheduler.since(nanos).toMillis(), Math::min);
+            }
+        });
+        return idle.entrySet().stream()
+                .map(range -> new KeptRange(range.getKey(), range.getValue()))
+                .toList();
+    }
+
+    synchronized void noteProbed(String location, HashRange range) {
+        probedAtNanos.put(new Probed(location, range), scheduler.nanoTime());
     }
 
     synchronized @Nullable Copy find(Slice stretch) {

@@ -9,6 +9,7 @@ import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -246,6 +247,26 @@ public final class Client {
             question.check(oracle.model(), whole);
         }
         return whole;
+    }
+
+    /** A count needs no values, so it has its own ways of telling which rows are live. */
+    public Count count(Question question, ReadOptions options) {
+        long floor = oracle.acknowledged();
+        Count count = ask(
+                "count",
+                (server, host) ->
+                        readerOn(server).count(question.index(), _ -> question.condition(), options.withExplain()));
+        if (options.at() == null) {
+            checkFresh(floor, count.instant());
+        }
+        long expected = oracle.model().rowsAt(count.instant()).stream()
+                .filter(question::matches)
+                .count();
+        Violation.unless(
+                count.count() == expected,
+                () -> "Counted " + count.count() + " rows in " + question + " at " + count.instant() + ", not "
+                        + expected);
+        return count;
     }
 
     public void verify(String index) {

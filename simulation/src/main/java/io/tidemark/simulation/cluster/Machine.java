@@ -1,8 +1,10 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.simulation.world.SimulatedProcess;
@@ -94,7 +96,12 @@ public final class Machine {
         NodeContext node = cluster.contextOf(process, oddity);
         Runnable start;
         if (workerSlots == 0) {
-            Server started = new Server(node, name, Cluster.IMPORTS);
+            Server started = new Server(node, name, Cluster.IMPORTS, new Membership() {
+                @Override
+                public int agreedLevel() {
+                    return FeatureLevel.NEWEST;
+                }
+            });
             server = started;
             start = started::start;
             shutdown = () -> {

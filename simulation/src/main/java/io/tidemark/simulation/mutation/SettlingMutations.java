@@ -76,7 +76,22 @@ final class SettlingMutations {
                     "doubt-key",
                     "A lookup reads the key of a row in doubt",
                     "Take such a row for live",
-                    new Edit("FileCheck", "tail != null || doubts.containsKey(position)", "tail != null")),
+                    new Edit("FileCheck", " || doubts.containsKey(position)", "")),
+            new Mutation(
+                    "untouched-hit",
+                    "A count reads the key of a row whose hash the tail has",
+                    "Take every row of a probed run for untouched",
+                    new Edit("UntouchedRows", "Arrays.binarySearch(hits.resultNow(), address) < 0", "true")),
+            new Mutation(
+                    "untouched-run",
+                    "A count reads the key of a row whose run it has not probed",
+                    "Take such a row for untouched",
+                    new Edit("UntouchedRows", "run -> run.covers(address)", "run -> true")),
+            new Mutation(
+                    "untouched-late",
+                    "A count reads the keys of a file that the last round did not settle",
+                    "Probe only the newer commits for it too",
+                    new Edit("UntouchedRows", "log.settledThrough(file) >= log.through()", "true")),
             new Mutation(
                     "hot-key",
                     "A worker skips a hot key's old rows only for a write that a recorded round has settled",

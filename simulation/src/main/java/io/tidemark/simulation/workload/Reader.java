@@ -1,7 +1,9 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -45,6 +47,11 @@ final class Reader {
                 options = ReadOptions.LATEST;
                 client.verify(index.name());
                 world.reach(RarePath.INDEX_VERIFIED);
+            } else if (index != null && index.spec().layout() == Layout.SORTED && dice.chance(0.3)) {
+                Count count = client.count(Question.random(dice, oracle.model(), state.schema(), index), options);
+                world.reachIf(
+                        count.explain().stream().anyMatch(line -> line.startsWith("Workers probe")),
+                        RarePath.COUNT_PROBED_THE_TAIL);
             } else {
                 read(state, index, dice.chance(0.15) ? options.withLimit(dice.between(2, 20)) : options);
             }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
@@ -88,6 +89,7 @@ class UpkeepTest {
     private final AtomicInteger surveys = new AtomicInteger();
     private volatile CompletableFuture<Boolean> surveysMayBegin = CompletableFuture.completedFuture(true);
     private final Random random = new Random(1);
+    private int level = FeatureLevel.FIRST;
     private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
@@ -226,6 +228,38 @@ class UpkeepTest {
 
         assertThat(count.count()).isEqualTo(model.size());
         assertThat(count.stats().dataReads()).isZero();
+    }
+
+    @Test
+    void aLargeCountReadsOnlyTheKeysOfRowsThatTheTailMayHaveSuperseded() {
+        level = 2;
+        settings = settings.with(Map.of("settle_millis", "100000000", "file_rows", "400"));
+        Server server = startWithTwoIndexes();
+        for (long first = 0; first < 8000; first += 400) {
+            write(
+                    server,
+                    LongStream.range(first, first + 400)
+                            .mapToObj(id -> new Object[] {id, id})
+                            .toList());
+        }
+        server.execute("t", new Compact(false));
+        await().atMost(PATIENCE)
+                .until(() -> server.table("t").pins().isEmpty()
+                        && server.table("t").index("id").coverage().runs().size() <= 7);
+        long before = server.table("t").instant();
+        write(server, List.of(new Object[] {5L, 0L}, new Object[] {4005L, 0L}, new Object[] {-1L, 0L}));
+
+        Count count = countAll(server);
+
+        assertThat(count.count()).isEqualTo(8001);
+        assertThat(count.stats().dataReads()).isBetween(2L, 4L);
+        assertThat(server.table("t").tail().log().through()).isLessThanOrEqualTo(before);
+
+        write(server, List.<Object[]>of(new Object[] {2005L, 0L}));
+        assertThat(countAll(server).count()).isEqualTo(8001);
+        workers.forEach(Worker::close);
+        write(server, List.<Object[]>of(new Object[] {6005L, 0L}));
+        assertThat(countAll(server).count()).isEqualTo(8001);
     }
 
     @Test
@@ -532,7 +566,13 @@ class UpkeepTest {
     }
 
     private Server startServer(String url) {
-        Server server = new Server(context(), url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
+        Server server = new Server(
+                context(), url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()), new Membership() {
+                    @Override
+                    public int agreedLevel() {
+                        return level;
+                    }
+                });
         reachable.put(url, server);
         server.start();
         return server;
