@@ -42,7 +42,7 @@ Workers inspect groups of files from the front of the list, and the server takes
 A worker reports no error: the server reads that group again and gives its own. This took the import from 150 s to 26.6 s, and 22.3 and 22.7 s in later runs.
 
 A file still takes two requests. One read of its end would give the size and ETag too, but the stores answer a stat four times as fast as a read, so that would save about 2 s. The record is still one, and on one machine it took the
-sequencer's thread 2 to 3 s for 229,000 files. A first import has no commits behind it. A later one of that size would hold them for as long.
+sequencer's thread 2 to 3 s for 229,000 files. A first import has no commits behind it. A later one of that size held them for as long, [until most of that moved before the lock](large-imports-beside-writers.md).
 
 ## The roofline
 

@@ -13,6 +13,7 @@ import io.tidemark.format.part.UploadName;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.HashedNames;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -51,9 +52,10 @@ final class CommitLoader {
         this.imports = commit.imports() || (Committed.neverWritten(state) && !commit.upsert());
         this.tokens = commit.parts().stream().map(PartToken::parse).toList();
         this.catalog = commit.catalog();
-        this.files = catalog == null
-                ? commit.files().stream().map(leader.imports()::check).toList()
-                : catalog.checkedLocations(table.id(), leader.imports());
+        this.files = HashedNames.of(
+                catalog == null
+                        ? commit.files().stream().map(leader.imports()::check).toList()
+                        : catalog.checkedLocations(table.id(), leader.imports()));
         this.upload = new UploadName(state.instant(), node.scheduler().uniqueName());
         if (tokens.isEmpty() && files.isEmpty() && catalog == null) {
             throw ErrorCode.INVALID.error("Invalid commit: it has no parts and no files");

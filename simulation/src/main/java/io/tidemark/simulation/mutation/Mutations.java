@@ -29,7 +29,7 @@ final class Mutations {
                     "old-file",
                     "A retry too old to judge gets `expired`, never `refused`",
                     "Don't check when a file was first taken in",
-                    new Edit("Ledger", "takenIn.find(file, 0).orElse(Long.MAX_VALUE) < voidBefore", "false")),
+                    new Edit("Ledger", "takenAt[file] < voidBefore", "false")),
             new Mutation(
                     "writer-boundary",
                     "The sequencer checks the boundary after each put",

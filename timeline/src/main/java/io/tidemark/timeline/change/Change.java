@@ -59,4 +59,9 @@ public interface Change {
     Verdict decide(TableState state);
 
     void apply(Draft draft);
+
+    /** Whether encoding it takes so long that this is done before the lock. */
+    default boolean large() {
+        return false;
+    }
 }

@@ -31,6 +31,8 @@ public record Committed(
         SnapshotTerms terms,
         boolean registers)
         implements Change {
+    private static final int MOST_PARTS_OF_A_SMALL_COMMIT = 1000;
+
     public Committed(
             Ledger.Claim claim,
             List<Part> parts,
@@ -46,6 +48,11 @@ public record Committed(
 
     public static boolean neverWritten(TableState state) {
         return state.files().nextId() == 0;
+    }
+
+    @Override
+    public boolean large() {
+        return parts.size() > MOST_PARTS_OF_A_SMALL_COMMIT;
     }
 
     @Override

@@ -40,7 +40,11 @@ public final class Sequencer implements AutoCloseable {
     private static final int PUT_BYTES_PER_MILLI = 5000;
     private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
 
-    private record Request(Change change, @Nullable String caller, CompletableFuture<Outcome> reply) {}
+    private record Request(
+            Change change,
+            @Nullable EncodedChange encoded,
+            @Nullable String caller,
+            CompletableFuture<Outcome> reply) {}
 
     /** A reply that waits for its batch to be durable. */
     private interface Reply {
@@ -123,7 +127,8 @@ public final class Sequencer implements AutoCloseable {
      * @param patience how long it may wait to share a batch. Background work waits, so that commits don't queue behind it.
      */
     public CompletableFuture<Outcome> submit(Change change, Duration patience) {
-        Request request = new Request(change, Author.current(), new CompletableFuture<>());
+        Request request = new Request(
+                change, change.large() ? new EncodedChange(change) : null, Author.current(), new CompletableFuture<>());
         CompletableFuture<Void> sleeper;
         synchronized (this) {
             if (ended.isDone()) {
@@ -183,8 +188,13 @@ public final class Sequencer implements AutoCloseable {
         synchronized (this) {
             wait = queue.isEmpty() ? IDLE_WAIT : Duration.ofNanos(dueNanos - scheduler.nanoTime());
             if (!wait.isPositive() || ended.isDone()) {
+                // A change that is encoded already goes alone.
+                long small = queue.stream()
+                        .limit(MAX_BATCH_CHANGES)
+                        .takeWhile(request -> request.encoded() == null)
+                        .count();
                 return Stream.generate(queue::remove)
-                        .limit(Math.min(queue.size(), MAX_BATCH_CHANGES))
+                        .limit(Math.min(queue.size(), Math.max(1, small)))
                         .toList();
             }
             wakeUp = signal;
@@ -224,7 +234,10 @@ public final class Sequencer implements AutoCloseable {
         // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
         boolean durable = changes.isEmpty()
                 ? persistently(() -> Optional.of(timeline.fresh().slot() == head.slot()))
-                : append(new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers), state);
+                : append(
+                        new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers),
+                        requests.getFirst().encoded(),
+                        state);
         writingSinceNanos = OptionalLong.empty();
         if (durable) {
             Duration lockTime = scheduler.since(startNanos);
@@ -234,10 +247,10 @@ public final class Sequencer implements AutoCloseable {
         return durable;
     }
 
-    private boolean append(Batch batch, TableState after) {
+    private boolean append(Batch batch, @Nullable EncodedChange encoded, TableState after) {
         TableLog log = timeline.log();
         long slot = head.slot() + 1;
-        byte[] bytes = TableLog.encode(batch);
+        byte[] bytes = encoded == null ? TableLog.encode(batch) : TableLog.encode(batch, encoded);
         // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
         boolean won = persistently(() -> firstAnswer(
                 PUT_LIMIT.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),

@@ -146,6 +146,10 @@ public final class TableLog {
         return BATCH.encode(batch);
     }
 
+    static byte[] encode(Batch batch, EncodedChange itsOnlyChange) {
+        return itsOnlyChange.seal(BATCH.envelope(), batch);
+    }
+
     /** Returns false if the slot is taken, perhaps by these very bytes. */
     boolean tryWrite(long slot, byte[] batch) {
         return store.putIfAbsent(slot(slot), batch);

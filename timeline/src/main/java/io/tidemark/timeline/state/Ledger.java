@@ -26,7 +26,11 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
     }
 
     /** What a commit uses up. */
-    public record Claim(String requestId, List<UploadName> uploads, List<String> files) {}
+    public record Claim(String requestId, List<UploadName> uploads, List<String> files) {
+        public Claim {
+            files = HashedNames.of(files);
+        }
+    }
 
     /** Returns the instant of the request's first commit, or nothing if it may commit now. Throws if it never may. */
     public OptionalLong judge(Claim claim) {
@@ -40,13 +44,22 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
                 throw tooOld(claim, "part " + upload);
             }
         }
-        for (String file : claim.files()) {
-            if (takenIn.find(file, 0).orElse(Long.MAX_VALUE) < voidBefore) {
-                throw tooOld(claim, "file " + file);
+        long[] takenAt = takenIn.findAll(HashedNames.of(claim.files()));
+        for (int file = 0; file < takenAt.length; file++) {
+            if (takenAt[file] < voidBefore) {
+                throw tooOld(claim, "file " + claim.files().get(file));
             }
         }
-        claim.uploads().forEach(upload -> refuseIfUsed("Part " + upload, recent.find("upload " + upload, voidBefore)));
-        claim.files().forEach(file -> refuseIfUsed("File " + file, takenIn.find(file, 0)));
+        for (UploadName upload : claim.uploads()) {
+            recent.find("upload " + upload, voidBefore).ifPresent(instant -> {
+                throw used("Part " + upload, instant);
+            });
+        }
+        for (int file = 0; file < takenAt.length; file++) {
+            if (takenAt[file] != Receipts.ABSENT) {
+                throw used("File " + claim.files().get(file), takenAt[file]);
+            }
+        }
         return OptionalLong.empty();
     }
 
@@ -80,10 +93,7 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         for (UploadName upload : claim.uploads()) {
             names = names.plus("upload " + upload, instant, voidBefore);
         }
-        Receipts files = takenIn;
-        for (String file : claim.files()) {
-            files = files.plus(file, instant, 0);
-        }
+        Receipts files = takenIn.plusAll(HashedNames.of(claim.files()), instant, 0);
         return new Ledger(names, files, voidBefore, marks, writers);
     }
 
@@ -114,11 +124,8 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
                 + " is older than the time for which requests are remembered");
     }
 
-    private static void refuseIfUsed(String what, OptionalLong instant) {
-        if (instant.isPresent()) {
-            throw ErrorCode.REFUSED.error(
-                    what + " was already committed by another request, or voided by cleanup, at instant "
-                            + instant.getAsLong());
-        }
+    private static TidemarkException used(String what, long instant) {
+        return ErrorCode.REFUSED.error(
+                what + " was already committed by another request, or voided by cleanup, at instant " + instant);
     }
 }

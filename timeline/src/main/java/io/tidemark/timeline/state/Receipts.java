@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import org.pcollections.TreePMap;
 
@@ -14,9 +15,13 @@ import org.pcollections.TreePMap;
 public record Receipts(TreePMap<Integer, long[]> buckets) {
     static final Receipts EMPTY = new Receipts(TreePMap.empty());
 
-    private static final int STRIDE = 3;
+    /** Later than any instant. */
+    static final long ABSENT = Long.MAX_VALUE;
 
-    private record Digest(int bucket, long high, long low) {
+    private static final int STRIDE = 3;
+    private static final long[] NO_RECEIPTS = {};
+
+    record Digest(int bucket, long high, long low) {
         static Digest of(String name) {
             // UTF-16 units as they are, because encoding would fold unpaired surrogates together.
             ByteBuffer text = ByteBuffer.allocate(name.length() * Character.BYTES);
@@ -32,32 +37,62 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
     }
 
     OptionalLong find(String name, long notBefore) {
-        // A first import asks for each of its files, and hashing their names takes a second.
-        if (buckets.isEmpty()) {
-            return OptionalLong.empty();
-        }
         Digest digest = Digest.of(name);
-        long[] bucket = buckets.getOrDefault(digest.bucket(), new long[0]);
-        for (int i = 0; i < bucket.length; i += STRIDE) {
-            if (bucket[i] == digest.high() && bucket[i + 1] == digest.low() && bucket[i + 2] >= notBefore) {
-                return OptionalLong.of(bucket[i + 2]);
-            }
-        }
-        return OptionalLong.empty();
+        long instant = findIn(bucket(digest.bucket()), digest, notBefore);
+        return instant == ABSENT ? OptionalLong.empty() : OptionalLong.of(instant);
     }
 
-    /** Also forgets the old receipts of the bucket that it touches, so no step has to visit them all. */
-    Receipts plus(String name, long instant, long forgetBefore) {
-        Digest digest = Digest.of(name);
-        long[] old = buckets.getOrDefault(digest.bucket(), new long[0]);
-        int start = 0;
-        while (start < old.length && old[start + 2] < forgetBefore) {
-            start += STRIDE;
+    /** The instant of each name, or {@link #ABSENT}. */
+    long[] findAll(HashedNames names) {
+        long[] instants = new long[names.size()];
+        // In this order, one search of the tree warms the processor's cache for the next.
+        for (int place : names.byBucket()) {
+            Digest digest = names.digest(place);
+            instants[place] = findIn(bucket(digest.bucket()), digest, 0);
         }
-        long[] bucket = Arrays.copyOfRange(old, start, old.length + STRIDE);
-        bucket[bucket.length - 3] = digest.high();
-        bucket[bucket.length - 2] = digest.low();
-        bucket[bucket.length - 1] = instant;
-        return new Receipts(buckets.plus(digest.bucket(), bucket));
+        return instants;
+    }
+
+    Receipts plus(String name, long instant, long forgetBefore) {
+        return plusAll(HashedNames.of(List.of(name)), instant, forgetBefore);
+    }
+
+    /** Also forgets the old receipts of the buckets that it touches, so no step has to visit them all. */
+    Receipts plusAll(HashedNames names, long instant, long forgetBefore) {
+        TreePMap<Integer, long[]> grown = buckets;
+        int[] places = names.byBucket();
+        for (int from = 0, to = 0; from < places.length; from = to) {
+            int number = names.digest(places[from]).bucket();
+            while (to < places.length && names.digest(places[to]).bucket() == number) {
+                to++;
+            }
+            long[] old = bucket(number);
+            int start = 0;
+            while (start < old.length && old[start + 2] < forgetBefore) {
+                start += STRIDE;
+            }
+            long[] bucket = Arrays.copyOfRange(old, start, old.length + STRIDE * (to - from));
+            for (int i = from, at = old.length - start; i < to; i++, at += STRIDE) {
+                Digest digest = names.digest(places[i]);
+                bucket[at] = digest.high();
+                bucket[at + 1] = digest.low();
+                bucket[at + 2] = instant;
+            }
+            grown = grown.plus(number, bucket);
+        }
+        return new Receipts(grown);
+    }
+
+    private long[] bucket(int number) {
+        return buckets.getOrDefault(number, NO_RECEIPTS);
+    }
+
+    private static long findIn(long[] bucket, Digest digest, long notBefore) {
+        for (int i = 0; i < bucket.length; i += STRIDE) {
+            if (bucket[i] == digest.high() && bucket[i + 1] == digest.low() && bucket[i + 2] >= notBefore) {
+                return bucket[i + 2];
+            }
+        }
+        return ABSENT;
     }
 }

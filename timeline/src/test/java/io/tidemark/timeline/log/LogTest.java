@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -19,6 +20,7 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.PinTaken;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
@@ -31,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,39 @@ class LogTest {
         assertThat(record(sequencer, commit("a")))
                 .isEqualTo(scheduler.await(first).instant());
         assertThat(follower(store).fresh().state().files().live().files()).isEqualTo(1);
+    }
+
+    @Test
+    void aLargeCommitTakesItsTurnInASlotOfItsOwnAndUsesUpEachFile() {
+        Sequencer sequencer = lead(store);
+        List<String> files =
+                IntStream.range(0, 5000).mapToObj(i -> "s3://lake/" + i).toList();
+        Committed large = new Committed(
+                new Ledger.Claim("large", List.of(), files),
+                files.stream().flatMap(file -> commit(file).parts().stream()).toList(),
+                false);
+
+        sequencer.submit(commit("a"), Duration.ofHours(1));
+        Author.actingAs("ana", () -> sequencer.submit(large, Duration.ofHours(1)));
+        sequencer.submit(large, Duration.ofHours(1));
+        record(sequencer, commit("b"));
+
+        assertThat(TableLog.decode(store.get("log/t1/slots/0000000000000004"), "slot")
+                        .changes())
+                .containsExactly(large);
+        TableState replayed = follower(store).fresh().state();
+        assertThat(replayed.history().tailMap(3L).values())
+                .extracting(Event::detail, Event::caller)
+                .containsExactly(tuple("a", null), tuple("large", "ana"), tuple("b", null));
+        assertThat(replayed.files().byId().values())
+                .extracting(file -> file.source().location())
+                .containsExactlyElementsOf(Stream.of(List.of("a"), files, List.of("b"))
+                        .flatMap(List::stream)
+                        .toList());
+        assertThat(files).noneMatch(replayed.ledger()::canStillCommit);
+        assertThatThrownBy(() ->
+                        replayed.ledger().judge(new Ledger.Claim("again", List.of(), List.of("new", files.get(77)))))
+                .hasMessageContaining(files.get(77) + " was already committed");
     }
 
     @Test
