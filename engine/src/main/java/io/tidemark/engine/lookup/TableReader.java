@@ -34,6 +34,10 @@ import org.roaringbitmap.RoaringBitmap;
 public final class TableReader {
     private static final Duration REHEARSAL = Duration.ofSeconds(2);
 
+    /** Enough for the first compiler to take up a lookup's code. */
+    private static final int ROWS_REHEARSED_UNASKED = 300;
+
+
     /** A count of more rows than this has the tail settled first, which then takes little of its time. */
     private static final int MOST_ROWS_PROBED = 1 << 16;
 
@@ -49,6 +53,7 @@ public final class TableReader {
     private final CacheWarmer warmth;
     private final long smallRunRows;
     private final long mostTailKeys;
+ private int rehearsedRows;
     private final UntouchedRows untouched;
 
     /** A count of up to this many rows simply reads their keys. */
@@ -78,10 +83,7 @@ public final class TableReader {
         }
         warmth.noteLookup();
         keepWarm();
-        rehearseWhile(leisure);
-    }
-
-    private void rehearseWhile(BooleanSupplier leisure) {
+        
         long startNanos = readers.scheduler().nanoTime();
         int row = 0;
         while (rehearse(row)
@@ -91,10 +93,19 @@ public final class TableReader {
         }
     }
 
-    /** Looks one row of the first file up in each index. Returns false if there is none. */
+    /** A server that was running when a large index became ready is then as prepared as one that has just started. */
+    private void rehearseUnasked() {
+        if (source.known().indexes().values().stream().noneMatch(Index::building)) {
+            while (rehearsedRows < ROWS_REHEARSED_UNASKED && warmth.unasked() && rehearse(rehearsedRows)) {
+                rehearsedRows++;
+            }
+        }
+    }
+
+    /** Looks one row of an early file up in each index. Returns false if there is none. */
     private boolean rehearse(int row) {
         TableState state = source.known();
-        DataFile file = state.filesAt(state.instant()).findFirst().orElse(null);
+        DataFile file = state.filesAt(state.instant()).limit(row + 1L).reduce((_, later) -> later).orElse(null);
         if (file == null || row >= file.rows()) {
             return false;
         }
@@ -133,7 +144,7 @@ public final class TableReader {
             }
             readers.scheduler().await(directories);
         } else if (source.loaded()) {
-            warmth.preload(source.known(), () -> rehearseWhile(warmth::unasked));
+            warmth.preload(source.known(), this::rehearseUnasked);
         }
     }
 

@@ -127,7 +127,7 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
             return;
         }
         List<Blocks> reads = readsFor(stretch, hashes);
-        if (!copies.claim(stretch.slice(), reads.size())) {
+        if (!copies.claim(stretch.slice(), reads.stream().map(Blocks::slice).toList())) {
             reads.forEach(blocks -> findInStore(blocks, hashes, hits));
             return;
         }

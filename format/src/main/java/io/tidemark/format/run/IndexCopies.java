@@ -36,7 +36,7 @@ public final class IndexCopies {
     private record Probed(String location, HashRange range) {}
 
     private static final class Use {
-        long requests;
+        long spentBytes;
         long usedNanos;
         boolean claimed;
 
@@ -91,11 +91,11 @@ public final class IndexCopies {
         return use(stretch).copy;
     }
 
-    /** Counts the requests that a probe would take with no copy. If this returns true, {@link #keep} or {@link #drop} must follow. */
-    synchronized boolean claim(Slice stretch, int requests) {
+    /** Counts the reads that a probe would take with no copy. If this returns true, {@link #keep} or {@link #drop} must follow. */
+    synchronized boolean claim(Slice stretch, List<Slice> reads) {
         Use use = use(stretch);
-        use.requests += requests;
-        if (use.claimed || use.requests * BYTES_PER_REQUEST < stretch.length()) {
+        use.spentBytes += reads.stream().mapToLong(read -> BYTES_PER_REQUEST + read.length()).sum();
+        if (use.claimed || use.spentBytes < stretch.length()) {
             return false;
         }
         evict(IDLE_ENOUGH_TO_GIVE_WAY, budgetBytes - stretch.length());
