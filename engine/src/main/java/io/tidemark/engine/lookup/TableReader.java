@@ -37,12 +37,15 @@ public final class TableReader {
     /** Enough for the first compiler to take up a lookup's code. */
     private static final int ROWS_REHEARSED_UNASKED = 300;
 
-
     /** A count of more rows than this has the tail settled first, which then takes little of its time. */
     private static final int MOST_ROWS_PROBED = 1 << 16;
 
     private record Question(
-            IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns, LongPredicate files) {}
+            IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns, LongPredicate files) {
+        boolean needsNoValues() {
+            return columns.isEmpty() && index.layout() == Layout.SORTED;
+        }
+    }
 
     private final NodeContext context;
     private final Readers readers;
@@ -53,7 +56,7 @@ public final class TableReader {
     private final CacheWarmer warmth;
     private final long smallRunRows;
     private final long mostTailKeys;
- private int rehearsedRows;
+    private int rehearsedRows;
     private final UntouchedRows untouched;
 
     /** A count of up to this many rows simply reads their keys. */
@@ -83,7 +86,7 @@ public final class TableReader {
         }
         warmth.noteLookup();
         keepWarm();
-        
+
         long startNanos = readers.scheduler().nanoTime();
         int row = 0;
         while (rehearse(row)
@@ -105,7 +108,10 @@ public final class TableReader {
     /** Looks one row of an early file up in each index. Returns false if there is none. */
     private boolean rehearse(int row) {
         TableState state = source.known();
-        DataFile file = state.filesAt(state.instant()).limit(row + 1L).reduce((_, later) -> later).orElse(null);
+        DataFile file = state.filesAt(state.instant())
+                .limit(row + 1L)
+                .reduce((_, later) -> later)
+                .orElse(null);
         if (file == null || row >= file.rows()) {
             return false;
         }
@@ -201,9 +207,12 @@ public final class TableReader {
         return new SpeculativeLookup(
                         source,
                         state -> answer(state, question(state, indexName, condition, files, options), options, fetches))
-                .answer(known -> question(known, indexName, condition, files, options)
-                        .ranges()
-                        .oneKey());
+                .answer(known -> cheapToLose(question(known, indexName, condition, files, options)));
+    }
+
+    /** A count does nearly all its work before its first row. */
+    private static boolean cheapToLose(Question question) {
+        return question.ranges().oneKey() && !question.needsNoValues();
     }
 
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
@@ -294,8 +303,7 @@ public final class TableReader {
             return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
         }
         CandidateFinder finder = finder(view, question, trace);
-        boolean needsNoValues = question.columns().isEmpty() && index.layout() == Layout.SORTED;
-        if (!needsNoValues || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
+        if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
             return Lookup.rows(view, finder, fetcher(view, question, fetches, trace), trace, after, limit);
         }
         boolean unsettled = view.state().tail().unsettledBy(view.instant());

@@ -94,7 +94,9 @@ public final class IndexCopies {
     /** Counts the reads that a probe would take with no copy. If this returns true, {@link #keep} or {@link #drop} must follow. */
     synchronized boolean claim(Slice stretch, List<Slice> reads) {
         Use use = use(stretch);
-        use.spentBytes += reads.stream().mapToLong(read -> BYTES_PER_REQUEST + read.length()).sum();
+        use.spentBytes += reads.stream()
+                .mapToLong(read -> BYTES_PER_REQUEST + read.length())
+                .sum();
         if (use.claimed || use.spentBytes < stretch.length()) {
             return false;
         }

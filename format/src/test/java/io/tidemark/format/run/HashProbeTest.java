@@ -7,6 +7,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
@@ -63,6 +64,15 @@ class HashProbeTest {
                 check(copies, HashRange.share(share, shares), step);
             }
         }
+    }
+
+    @Test
+    void probesThatReadAWholeStretchCopyItAtOnce() {
+        IndexCopies copies = new IndexCopies(scratch, 1 << 30, scheduler);
+        Slice stretch = new Slice("shard", 0, 13 << 20);
+
+        assertThat(copies.claim(stretch, List.of(stretch.slice(0, 13_000)))).isFalse();
+        assertThat(copies.claim(stretch, List.of(stretch.slice(0, 12 << 20)))).isTrue();
     }
 
     @Test

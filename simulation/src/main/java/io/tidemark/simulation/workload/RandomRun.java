@@ -88,6 +88,8 @@ public final class RandomRun {
             Client operator = user("operator-" + i);
             repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
         }
+        Client counter = user("counter");
+        repeat(counter, Duration.ofMillis(400), new Reader(cluster, counter)::countBesideTheTail);
         Client engine = user("engine");
         repeat(engine, Duration.ofMillis(1500), new Planner(cluster, engine)::step);
         if (dice.chance(0.95)) {

@@ -1,7 +1,7 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.lookup.Count;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.check.Oracle;
@@ -48,10 +48,7 @@ final class Reader {
                 client.verify(index.name());
                 world.reach(RarePath.INDEX_VERIFIED);
             } else if (index != null && index.spec().layout() == Layout.SORTED && dice.chance(0.3)) {
-                Count count = client.count(Question.random(dice, oracle.model(), state.schema(), index), options);
-                world.reachIf(
-                        count.explain().stream().anyMatch(line -> line.startsWith("Workers probe")),
-                        RarePath.COUNT_PROBED_THE_TAIL);
+                count(Question.random(dice, oracle.model(), state.schema(), index), options);
             } else {
                 read(state, index, dice.chance(0.15) ? options.withLimit(dice.between(2, 20)) : options);
             }
@@ -60,6 +57,37 @@ final class Reader {
                 throw e;
             }
         }
+    }
+
+    /** Counts most rows while there are keys to settle and an index to probe for them, which other reads seldom meet. */
+    void countBesideTheTail() {
+        TableState state = oracle.state();
+        long floor = oracle.acknowledged();
+        List<Index> ready =
+                state.indexes().values().stream().filter(Index::ready).toList();
+        List<Index> sorted = ready.stream()
+                .filter(index -> index.spec().layout() == Layout.SORTED
+                        && index.spec().columns().size() == 1)
+                .toList();
+        if (sorted.isEmpty()
+                || !state.tail().unsettledBy(floor)
+                || ready.stream().noneMatch(index -> index.spec().encodesKeyOf(state.schema()))) {
+            return;
+        }
+        Index index = dice.oneOf(sorted);
+        try {
+            count(Question.of(state.schema(), index, new Condition.Range(null, null)), ReadOptions.LATEST);
+        } catch (TidemarkException e) {
+            if (!isTrue(e, floor, index, floor)) {
+                throw e;
+            }
+        }
+    }
+
+    private void count(Question question, ReadOptions options) {
+        world.reachIf(
+                client.count(question, options).explain().stream().anyMatch(line -> line.startsWith("Workers probe")),
+                RarePath.COUNT_PROBED_THE_TAIL);
     }
 
     private void read(TableState state, @Nullable Index index, ReadOptions options) {
