@@ -18,19 +18,19 @@ final class HashSorter implements EntrySorter {
     private static final int BATCH = 1024;
 
     private final RecordSort sort;
+    private final HashWindow window;
     private int partitionBits;
     private long[][] partitions = {{}};
     private int[] sizes = {0};
     private int size;
     private long[] hashes = {};
 
-    // The ordinal of entry i is ordinals[i] for blocks, and firstRowOrdinal + i for rows.
-    private boolean fromBlocks;
-    private long[] ordinals = {};
+    // The ordinal of row i is firstRowOrdinal + i.
     private int firstRowOrdinal;
 
     HashSorter(Strides strides) {
         this.sort = new RecordSort(strides);
+        this.window = new HashWindow(sort);
     }
 
     @Override
@@ -40,9 +40,10 @@ final class HashSorter implements EntrySorter {
 
     @Override
     public long heldBytes() {
-        return Arrays.stream(partitions)
-                .mapToLong(records -> (long) Long.BYTES * records.length)
-                .sum();
+        return window.heldBytes()
+                + Arrays.stream(partitions)
+                        .mapToLong(records -> (long) Long.BYTES * records.length)
+                        .sum();
     }
 
     @Override
@@ -70,7 +71,6 @@ final class HashSorter implements EntrySorter {
 
     @Override
     public void add(KeyBatch rows, int from, int to, int firstOrdinal) {
-        fromBlocks = false;
         firstRowOrdinal = firstOrdinal - size;
         if (hashes.length < Math.min(BATCH, to - from)) {
             hashes = new long[Math.min(BATCH, to - from)];
@@ -90,12 +90,7 @@ final class HashSorter implements EntrySorter {
 
     @Override
     public void add(Block block, int from, int to) {
-        fromBlocks = true;
-        if (ordinals.length < size + to - from) {
-            ordinals = Arrays.copyOf(ordinals, 2 * size + to - from);
-        }
-        System.arraycopy(block.ordinals, from, ordinals, size, to - from);
-        deal(((HashBlock) block).hashes, from, to);
+        window.add((HashBlock) block, from, to);
     }
 
     private void deal(long[] source, int from, int to) {
@@ -148,6 +143,7 @@ final class HashSorter implements EntrySorter {
 
     @Override
     public void drainTo(BlockEncoder encoder) {
+        window.drainTo((HashEncoder) encoder);
         for (int partition = 0; partition < sizes.length; partition++) {
             sort.sort(partitions[partition], 0, sizes[partition], indexBits());
             drain(partition, (HashEncoder) encoder);
@@ -168,9 +164,8 @@ final class HashSorter implements EntrySorter {
             int at = encoder.size;
             for (int i = 0; i < count; i++) {
                 long record = records[from + i];
-                int index = (int) (record & indexMask);
                 hashesOut[at + i] = topBits | record >>> indexBits;
-                ordinalsOut[at + i] = fromBlocks ? ordinals[index] : (long) firstRowOrdinal + index;
+                ordinalsOut[at + i] = firstRowOrdinal + (record & indexMask);
             }
             encoder.filled(count);
             from += count;

@@ -23,10 +23,7 @@ public final class RunMerger {
     private static final int PARALLEL_READS = 16;
     private static final int LEAST_SHARE_OF_READ_BYTES = 4;
     private static final int MIN_WINDOW_BLOCKS = 8;
-    private static final int HASH_INPUTS_PER_WINDOW_BLOCK = 16;
-    /** Visiting a sorted input costs more, so those windows are larger. */
-    private static final int SORTED_INPUTS_PER_WINDOW_BLOCK = 8;
-
+    private static final int INPUTS_PER_WINDOW_BLOCK = 8;
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
     private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
 
@@ -98,7 +95,7 @@ public final class RunMerger {
             prefetch.fill(cursors.stream()
                     .flatMap(cursor -> cursor.prepare(buffer).stream())
                     .toList());
-            moveWindows(layout, readEach(inputs, number -> cursors.get(number).start()), to, workspace);
+            moveWindows(readEach(inputs, number -> cursors.get(number).start()), to, workspace);
             cursors.forEach(MergeCursor::end);
             buffer.giveBack();
             workspace.finish();
@@ -115,11 +112,10 @@ public final class RunMerger {
         return (int) Math.min(ample, mostBytes);
     }
 
-    private static void moveWindows(Layout layout, List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
+    private static void moveWindows(List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
-        int inputsPerBlock = layout == Layout.HASH ? HASH_INPUTS_PER_WINDOW_BLOCK : SORTED_INPUTS_PER_WINDOW_BLOCK;
-        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / inputsPerBlock);
+        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
         do {
             for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
                 BlockStart passed = starts.remove();

@@ -138,7 +138,7 @@ public final class RecordSort {
         }
     }
 
-    private static void countsToStarts(int[] starts, int buckets, int firstStart) {
+    public static void countsToStarts(int[] starts, int buckets, int firstStart) {
         int start = firstStart;
         for (int bucket = 0; bucket < buckets; bucket++) {
             int size = starts[bucket];
