@@ -123,8 +123,8 @@ public final class Node implements AutoCloseable {
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         Settings settings = scheduler.await(parsing);
         HttpTransport transport = scheduler.await(connecting);
-        NodeHeader card = options.levels.card(scheduler, name, options.role.serves() ? url : "");
-        transport.introduceAs(card.toHeader());
+        NodeHeader nodeHeader = options.levels.nodeHeader(scheduler, name, options.role.serves() ? url : "");
+        transport.introduceAs(nodeHeader.toHeader());
 
         StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
         ClusterStore cluster = storeWait.retrying(() -> scheduler.await(opening), () -> {
@@ -164,22 +164,22 @@ public final class Node implements AutoCloseable {
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
-            Roster roster = options.levels.roster(scheduler, card);
+            Roster roster = options.levels.roster(scheduler, nodeHeader);
             Server server = new Server(context, url, imports, roster);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
             metrics.watch(server, url);
             metrics.watch(roster);
-            Heartbeats greetings = new Heartbeats(roster, transport, scheduler, server::serverUrls);
-            stops.push(greetings::close);
-            routes.addAll(greetings.listeningOn(BoundedReads.among(
+            Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, server::serverUrls);
+            stops.push(heartbeats::close);
+            routes.addAll(heartbeats.listeningOn(BoundedReads.among(
                     new ServerApi(context, server, transport, cluster.config(), imports, spool, roster).routes(),
                     scheduler)));
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             server.warmUp();
             storeWait.until(server::start);
-            onceServing = greetings::start;
+            onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;
             needsServerWarmUp = server.knownTables().stream()

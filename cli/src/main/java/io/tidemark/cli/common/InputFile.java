@@ -34,13 +34,13 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
     public Stream<Object[]> rows(List<Column> columns, Scheduler scheduler) {
         RowInput reader = new RowInput(scheduler);
         InputStream input = open();
-        Iterator<Object[]> rows = naming(() -> type == MediaType.PARQUET && isRegularFile()
+        Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && isRegularFile()
                 ? reader.readParquet(localFiles(), path().toUri().toString(), columns)
                 : reader.read(type, input, columns, csv));
         Iterable<Object[]> named = () -> new Lookahead<>() {
             @Override
             protected Object @Nullable [] read() {
-                return naming(rows::hasNext) ? naming(rows::next) : null;
+                return liveNames(rows::hasNext) ? liveNames(rows::next) : null;
             }
         };
         return StreamSupport.stream(named.spliterator(), false).onClose(() -> close(input));
@@ -49,7 +49,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
     public List<ColumnDefinition> columns(List<String> key, Scheduler scheduler) {
         InputStream input = open();
         try {
-            return naming(() -> switch (type) {
+            return liveNames(() -> switch (type) {
                 case CSV -> ColumnGuesser.ofCsv(input, csv.charset(), key);
                 case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input);
                 case PARQUET ->
@@ -80,7 +80,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
         }
     }
 
-    private <T> T naming(Supplier<T> read) {
+    private <T> T liveNames(Supplier<T> read) {
         try {
             return read.get();
         } catch (TidemarkException e) {

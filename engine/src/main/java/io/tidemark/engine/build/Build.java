@@ -23,13 +23,13 @@ final class Build {
     private final Term term;
     private final IndexSpec index;
     private final FinalCheck finalCheck;
-    private final BuildFailures setbacks;
+    private final BuildFailures failures;
 
     Build(Term term, IndexSpec index, Closing closing) {
         this.term = term;
         this.index = index;
         this.finalCheck = new FinalCheck(term, index, closing);
-        this.setbacks = new BuildFailures(term, index);
+        this.failures = new BuildFailures(term, index);
     }
 
     /** One attempt, from the durable progress. */
@@ -38,7 +38,7 @@ final class Build {
             backfill();
             finalCheck.attempt();
         } catch (TidemarkException e) {
-            setbacks.meet(e);
+            failures.meet(e);
         }
     }
 

@@ -67,8 +67,8 @@ public final class TableJobs {
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
         this.tidyRounds = new Rounds(term, sinceLastUpkeep());
 
-        Duration headStart = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
-        this.expireRounds = new Rounds(term, headStart);
+        Duration speculation = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
+        this.expireRounds = new Rounds(term, speculation);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
         this.versionRounds = new Rounds(term, Duration.ofHours(1));
     }

@@ -23,8 +23,8 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
     }
 
     private ObjectNode health() {
-        List<StoreTrouble> ailments = stores.ailments();
-        Optional<String> problem = ailments.stream()
+        List<StoreTrouble> troubles = stores.troubles();
+        Optional<String> problem = troubles.stream()
                 .filter(StoreTrouble::crippling)
                 .map(StoreTrouble::problem)
                 .findFirst()
@@ -32,12 +32,12 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
         if (problem.isPresent()) {
             throw ErrorCode.UNAVAILABLE.error(problem.get());
         }
-        return ailments.isEmpty()
+        return troubles.isEmpty()
                 ? Json.object().put("status", "ready")
                 : Json.object()
                         .put("status", "degraded")
                         .putPOJO(
                                 "problems",
-                                ailments.stream().map(StoreTrouble::problem).toList());
+                                troubles.stream().map(StoreTrouble::problem).toList());
     }
 }

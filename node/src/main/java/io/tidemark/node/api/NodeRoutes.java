@@ -31,7 +31,8 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
     private List<ObjectNode> nodes() {
         Map<String, Roster.Member> byUrlOrName = roster.present().stream()
                 .flatMap(member -> Stream.of(
-                                member.card().serverUrl(), member.card().name())
+                                member.nodeHeader().serverUrl(),
+                                member.nodeHeader().name())
                         .map(key -> Map.entry(key, member)))
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
@@ -55,7 +56,8 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
 
     private List<ObjectNode> gone() {
         return roster.gone().stream()
-                .map(member -> described(nameOf(member.card()), member.card().serves() ? "server" : "worker", member)
+                .map(member -> described(
+                                nameOf(member.nodeHeader()), member.nodeHeader().serves() ? "server" : "worker", member)
                         .put(
                                 "last_heard",
                                 Instant.ofEpochMilli(member.lastHeardMillis()).toString()))
@@ -63,16 +65,16 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
     }
 
     /** As in the list of those that are present. */
-    private static String nameOf(NodeHeader card) {
-        return card.serves() ? URI.create(card.serverUrl()).getAuthority() : card.name();
+    private static String nameOf(NodeHeader nodeHeader) {
+        return nodeHeader.serves() ? URI.create(nodeHeader.serverUrl()).getAuthority() : nodeHeader.name();
     }
 
     private static ObjectNode described(String name, String role, Roster.@Nullable Member member) {
         ObjectNode view = Json.object().put("name", name).put("role", role);
         return member == null
                 ? view
-                : view.put("release", member.card().release())
-                        .put("feature_level", member.card().level())
+                : view.put("release", member.nodeHeader().release())
+                        .put("feature_level", member.nodeHeader().level())
                         .put(
                                 "first_heard",
                                 Instant.ofEpochMilli(member.firstHeardMillis()).toString());

@@ -62,7 +62,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("call-deadlines").daemon().factory());
 
-    private volatile Optional<String> card = Optional.empty();
+    private volatile Optional<String> nodeHeader = Optional.empty();
 
     public HttpTransport(Security security) {
         PoolingHttpClientConnectionManagerBuilder pool = PoolingHttpClientConnectionManagerBuilder.create()
@@ -76,7 +76,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
     }
 
     public void introduceAs(String description) {
-        card = Optional.of(description);
+        nodeHeader = Optional.of(description);
     }
 
     /** The receiving end. */
@@ -109,7 +109,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
         HttpPost request = new HttpPost(url + path);
         request.setHeader(Protocol.HEADER, Protocol.VERSION);
-        card.ifPresent(description -> request.setHeader(CARD_HEADER, description));
+        nodeHeader.ifPresent(description -> request.setHeader(CARD_HEADER, description));
         request.setEntity(new ByteArrayEntity(message, null));
         return send(url, request, timeout);
     }

@@ -32,7 +32,7 @@ public final class Heartbeats implements AutoCloseable {
         this.lifetime = new Lifetime(scheduler);
     }
 
-    /** The same routes, which now note the nodes that call, and one for greetings. */
+    /** The same routes, which now note the nodes that call, and one for heartbeats. */
     public List<Route> listeningOn(List<Route> routes) {
         return Stream.concat(routes.stream(), Stream.of(HttpTransport.route(PATH, greeting -> greeting)))
                 .map(route -> route.lane() == Lane.INTERNAL ? listening(route) : route)

@@ -29,7 +29,7 @@ public final class LevelOptions {
         readable = level;
     }
 
-    public NodeHeader card(Scheduler scheduler, String name, String serverUrl) {
+    public NodeHeader nodeHeader(Scheduler scheduler, String name, String serverUrl) {
         int level = Objects.requireNonNullElse(held, readable);
         if (level < FeatureLevel.FIRST || level > readable) {
             throw ErrorCode.INVALID.error("Invalid feature level " + level + ": this release has levels "

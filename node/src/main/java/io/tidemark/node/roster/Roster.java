@@ -19,7 +19,7 @@ public final class Roster implements Membership {
     private static final int MOST_GONE = 1000;
 
     /** One life of a node. The times are this server's. */
-    public record Member(NodeHeader card, long firstHeardMillis, long lastHeardMillis, long lastHeardNanos) {}
+    public record Member(NodeHeader nodeHeader, long firstHeardMillis, long lastHeardMillis, long lastHeardNanos) {}
 
     private final Scheduler clock;
     private final NodeHeader own;
@@ -45,10 +45,11 @@ public final class Roster implements Membership {
     boolean heard(String header) {
         Member known = byHeader.get(header);
         long now = clock.nowMillis();
-        NodeHeader card = known == null ? NodeHeader.parse(header) : known.card();
-        byHeader.put(header, new Member(card, known == null ? now : known.firstHeardMillis(), now, clock.nanoTime()));
-        boolean newServer = known == null && card.serves();
-        if (newServer || card.level() < agreedLevel) {
+        NodeHeader nodeHeader = known == null ? NodeHeader.parse(header) : known.nodeHeader();
+        byHeader.put(
+                header, new Member(nodeHeader, known == null ? now : known.firstHeardMillis(), now, clock.nanoTime()));
+        boolean newServer = known == null && nodeHeader.serves();
+        if (newServer || nodeHeader.level() < agreedLevel) {
             review();
         }
         return newServer;
@@ -68,7 +69,7 @@ public final class Roster implements Membership {
             }
         }
         liveServers = present().stream()
-                .map(Member::card)
+                .map(Member::nodeHeader)
                 .filter(NodeHeader::serves)
                 .map(NodeHeader::serverUrl)
                 .toList();
@@ -76,7 +77,7 @@ public final class Roster implements Membership {
                 ? FeatureLevel.FIRST
                 : byHeader.values().stream()
                         .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
-                        .mapToInt(member -> member.card().level())
+                        .mapToInt(member -> member.nodeHeader().level())
                         .reduce(own.level(), Math::min);
     }
 

@@ -48,7 +48,7 @@ class RosterTest {
         pass(5, NEW_SERVER);
         pass(5);
         assertThat(roster.liveServers()).isEmpty();
-        assertThat(roster.gone()).extracting(Roster.Member::card).containsExactly(NEW_SERVER, OLD_WORKER);
+        assertThat(roster.gone()).extracting(Roster.Member::nodeHeader).containsExactly(NEW_SERVER, OLD_WORKER);
         assertThat(roster.gone()).extracting(Roster.Member::lastHeardMillis).containsExactly(15_000L, 10_000L);
         pass(86_400);
         assertThat(roster.gone()).isEmpty();
@@ -57,7 +57,7 @@ class RosterTest {
     private void pass(int count, NodeHeader... calling) {
         for (int i = 0; i < count; i++) {
             seconds++;
-            List.of(calling).forEach(card -> roster.heard(card.toHeader()));
+            List.of(calling).forEach(nodeHeader -> roster.heard(nodeHeader.toHeader()));
             roster.review();
         }
     }

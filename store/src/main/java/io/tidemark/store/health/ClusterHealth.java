@@ -69,8 +69,8 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     @Override
-    public List<StoreTrouble> ailments() {
-        return members.stream().flatMap(member -> member.ailment().stream()).toList();
+    public List<StoreTrouble> troubles() {
+        return members.stream().flatMap(member -> member.trouble().stream()).toList();
     }
 
     @Override
@@ -117,8 +117,8 @@ public final class ClusterHealth implements StoreHealth {
             return limping;
         }
 
-        synchronized Optional<StoreTrouble> ailment() {
-            Optional<StoreTrouble> ailment = store.lastingTrouble()
+        synchronized Optional<StoreTrouble> trouble() {
+            Optional<StoreTrouble> now = store.lastingTrouble()
                     .map(trouble -> new StoreTrouble(
                             members.indexOf(this),
                             "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
@@ -127,13 +127,13 @@ public final class ClusterHealth implements StoreHealth {
                             vital,
                             store.troublesLogPuts()));
             limps();
-            if (ailment.isPresent() != reported) {
-                reported = ailment.isPresent();
-                ailment.ifPresentOrElse(
+            if (now.isPresent() != reported) {
+                reported = now.isPresent();
+                now.ifPresentOrElse(
                         found -> LOG.warn("{}", found.problem()),
                         () -> LOG.info("The store {} works again", store.uriOf("")));
             }
-            return ailment;
+            return now;
         }
 
         private boolean lagsBehind() {

@@ -21,7 +21,7 @@ public interface StoreHealth {
         return false;
     }
 
-    default List<StoreTrouble> ailments() {
+    default List<StoreTrouble> troubles() {
         return List.of();
     }
 

@@ -89,7 +89,7 @@ class ClusterHealthTest {
         assertThat(health.shouldPassOver("1"))
                 .as("a writer that comes back much later")
                 .isTrue();
-        assertThat(health.ailments()).isEmpty();
+        assertThat(health.troubles()).isEmpty();
 
         stores.get(1).millis = 5;
         pass(2000);
@@ -109,7 +109,7 @@ class ClusterHealthTest {
         write(1, 5);
         write(2, 5);
         assertThat(List.of("1", "2")).noneMatch(health::shouldPassOver);
-        assertThat(health.ailments()).hasSize(2).noneMatch(StoreTrouble::crippling);
+        assertThat(health.troubles()).hasSize(2).noneMatch(StoreTrouble::crippling);
     }
 
     @Test
@@ -118,22 +118,22 @@ class ClusterHealthTest {
             stores.get(store).full = true;
             assertThatThrownBy(() -> write(store, 1)).hasMessage("No space left");
         }
-        assertThat(health.ailments()).as("one failure").isEmpty();
+        assertThat(health.troubles()).as("one failure").isEmpty();
         assertThat(health.shouldPassOver("1")).isTrue();
 
         pass(4000);
         watched.get(0).stat("key");
-        health.ailments();
-        assertThat(health.ailments())
-                .allMatch(ailment -> ailment.problem().contains("No space left"))
+        health.troubles();
+        assertThat(health.troubles())
+                .allMatch(trouble -> trouble.problem().contains("No space left"))
                 .extracting(StoreTrouble::crippling)
                 .containsExactly(true, false);
         assertThat(health.isQuick(0)).isFalse();
 
         stores.forEach(store -> store.full = false);
         pass(2000);
-        health.ailments();
-        assertThat(health.ailments()).isEmpty();
+        health.troubles();
+        assertThat(health.troubles()).isEmpty();
     }
 
     private void write(int store, int times) {

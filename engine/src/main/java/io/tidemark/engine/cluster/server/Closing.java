@@ -54,7 +54,7 @@ final class Closing {
         Duration least =
                 Duration.ofMillis(Math.max(settings.idleMillis(), settings.upkeepMillis() / CLOSINGS_PER_UPKEEP));
         Duration idle = table.usage().idleFor();
-        if (idle.compareTo(least) < 0 || table.summons().pending()) {
+        if (idle.compareTo(least) < 0 || table.wakeRequest().pending()) {
             return false;
         }
         if (!table.timeline().loaded() || table.dropped()) {
@@ -62,7 +62,7 @@ final class Closing {
         }
         TableState state = table.known();
         Duration loadTime = Objects.requireNonNullElse(table.watch().loadTime(), Duration.ZERO);
-        boolean needed = table.succession().leadership().isPresent()
+        boolean needed = table.takeovers().leadership().isPresent()
                 ? Hibernation.mustStayOpen(state)
                 : !state.leader().asleep()
                         && (state.leader().url().equals(host.url())
@@ -73,27 +73,27 @@ final class Closing {
     }
 
     private void close(long uses) {
-        Optional<Leadership> leading = table.succession().leadership().filter(_ -> !table.dropped());
+        Optional<Leadership> leading = table.takeovers().leadership().filter(_ -> !table.dropped());
         if (leading.isEmpty()) {
             if (table.usage().closeUnlessUsedSince(uses)) {
                 table.release();
             }
             return;
         }
-        Hibernation resting = new Hibernation(host, table.timeline());
+        Hibernation hibernation = new Hibernation(host, table.timeline());
         TableState before = table.known();
-        if (resting.awaitsClientFiles(before)) {
+        if (hibernation.awaitsClientFiles(before)) {
             notBeforeNanos = scheduler.nanoTime() + PAUSE_FOR_CLIENT_FILES.toNanos();
             return;
         }
-        boolean tidied = resting.tidy(leading.get());
+        boolean tidied = hibernation.tidy(leading.get());
         TableState after = table.known();
         // A round of compaction is bounded, so one that did something may have left more.
         boolean compacted = after.history().tailMap(before.instant(), false).values().stream()
                 .anyMatch(event -> event.kind() == Event.Kind.COMPACT);
         if (!compacted && !Hibernation.mustStayOpen(after) && table.usage().closeUnlessUsedSince(uses)) {
             try {
-                resting.leave(leading.get().term(), tidied);
+                hibernation.leave(leading.get().term(), tidied);
             } finally {
                 table.release();
             }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** How a sequencer leaves an idle table: it does the upkeep that is due, and enters the time of the next in the agenda. */
+/** How a sequencer leaves an idle table: it does the upkeep that is due, and enters the time of the next in the wake schedule. */
 record Hibernation(Host host, Timeline timeline) {
     private static final Duration SOONEST_VISIT = Duration.ofSeconds(10);
     private static final Duration LATEST_VISIT = Duration.ofDays(1);
@@ -78,7 +78,7 @@ record Hibernation(Host host, Timeline timeline) {
                 .anyMatch(file -> state.ledger().canStillCommit(file.location()));
     }
 
-    /** The record comes first. After a crash in between, the agenda still has the table as awake. */
+    /** The record comes first. After a crash in between, the wake schedule still has the table as awake. */
     void leave(Term term, boolean tidied) {
         TableState state = term.record(new Rested()).state();
         term.sequencer().close();
@@ -94,7 +94,7 @@ record Hibernation(Host host, Timeline timeline) {
         Head head = timeline.known();
         timeline.log().writeCheckpoint(head);
         timeline.log().trimThrough(head.slot());
-        host.agenda().add(new WakeSchedule.Entry(visit, state.instant(), state.id()));
+        host.wakeSchedule().add(new WakeSchedule.Entry(visit, state.instant(), state.id()));
     }
 
     /** The next time by which a file with dead rows must be rewritten. */

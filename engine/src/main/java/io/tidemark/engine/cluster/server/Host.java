@@ -23,8 +23,8 @@ record Host(
         Lifetime lifetime,
         Candidacy candidacy,
         Placement placement,
-        LiveNameSync naming) {
-    WakeSchedule agenda() {
+        LiveNameSync liveNames) {
+    WakeSchedule wakeSchedule() {
         return new WakeSchedule(node.store());
     }
 

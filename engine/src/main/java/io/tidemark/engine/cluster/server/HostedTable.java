@@ -48,10 +48,10 @@ final class HostedTable implements TableSource {
     private final Scheduler scheduler;
     private final String id;
     private final Timeline timeline;
-    private final TakeoverPolicy succession;
+    private final TakeoverPolicy takeovers;
     private final HostedTables tables;
     private final Usage usage;
-    private final WakeRequest summons;
+    private final WakeRequest wakeRequest;
     private final TableWatch watch;
     private final Closing closing;
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -67,10 +67,10 @@ final class HostedTable implements TableSource {
         this.scheduler = host.node().scheduler();
         this.id = id;
         this.timeline = new Timeline(host.logOf(id), scheduler, changes -> reader().expect(changes));
-        this.succession = new TakeoverPolicy(host, timeline);
+        this.takeovers = new TakeoverPolicy(host, timeline);
         this.usage = new Usage(scheduler);
-        this.summons = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
-        this.watch = new TableWatch(host, tables, timeline, succession, summons);
+        this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
+        this.watch = new TableWatch(host, tables, timeline, takeovers, wakeRequest);
         this.closing = new Closing(host, this);
         this.source = new SourceView(this, scheduler);
         this.readWorkers = new BoardReadWorkers(scheduler, host.board(), id);
@@ -98,7 +98,7 @@ final class HostedTable implements TableSource {
             } finally {
                 watching.set(false);
                 if (released) {
-                    succession.resign();
+                    takeovers.resign();
                 }
             }
         }
@@ -107,7 +107,7 @@ final class HostedTable implements TableSource {
     /** Ends the background work of a closed table. Reads that have begun go on. */
     void release() {
         released = true;
-        succession.resign();
+        takeovers.resign();
         tables.forget(id, this);
     }
 
@@ -119,8 +119,8 @@ final class HostedTable implements TableSource {
         return usage;
     }
 
-    WakeRequest summons() {
-        return summons;
+    WakeRequest wakeRequest() {
+        return wakeRequest;
     }
 
     TableWatch watch() {
@@ -135,8 +135,8 @@ final class HostedTable implements TableSource {
         return timeline;
     }
 
-    TakeoverPolicy succession() {
-        return succession;
+    TakeoverPolicy takeovers() {
+        return takeovers;
     }
 
     SourceView source() {
@@ -268,7 +268,7 @@ final class HostedTable implements TableSource {
     private Optional<StoreTrouble> outage(long startNanos) {
         return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0
                 ? Optional.empty()
-                : host.node().store().health().ailments().stream()
+                : host.node().store().health().troubles().stream()
                         .filter(StoreTrouble::crippling)
                         .findFirst();
     }
@@ -286,11 +286,12 @@ final class HostedTable implements TableSource {
     }
 
     private void unlist() {
-        host.lifetime().attempt("Unlisting a dropped table", () -> host.naming().unlist(known()));
+        host.lifetime()
+                .attempt("Unlisting a dropped table", () -> host.liveNames().unlist(known()));
     }
 
     long executeHere(Command command, @Nullable String author) {
-        Leadership leadership = succession.leadership().orElseThrow(TakeoverPolicy::notLeading);
+        Leadership leadership = takeovers.leadership().orElseThrow(TakeoverPolicy::notLeading);
         if (!usage.beginCommand()) {
             throw TakeoverPolicy.notLeading();
         }
@@ -312,7 +313,7 @@ final class HostedTable implements TableSource {
         }
         Leader leader = known.leader();
         if (leader.asleep()) {
-            summons.callHome();
+            wakeRequest.callHome();
             // Another server may have woken it, or be about to.
             timeline.fresh();
             throw TakeoverPolicy.notLeading();

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** The tables that a server has open. A request or the agenda opens one, and idle ones are closed while there are many. */
+/** The tables that a server has open. A request or the wake schedule opens one, and idle ones are closed while there are many. */
 final class HostedTables {
     /** For each review, so that a thousand tables which fall due together are not all open at once. */
     private static final int VISITS_AT_ONCE = 4;
@@ -33,7 +33,7 @@ final class HostedTables {
         return Optional.ofNullable(idsByName.get(name))
                 .map(this::hosted)
                 .filter(table -> !table.watch().recent().header().dropped())
-                .or(() -> host.naming().catalog().latest(name).map(entry -> {
+                .or(() -> host.liveNames().catalog().latest(name).map(entry -> {
                     HostedTable table = hosted(entry.tableId());
                     table.watch().recent();
                     named(name, entry.tableId());
@@ -74,9 +74,9 @@ final class HostedTables {
 
     /** Opens the first tables that are due here, and returns them. Later reviews open the rest. */
     List<HostedTable> readAgenda() {
-        host.naming().enterOlderTables();
+        host.liveNames().enterOlderTables();
         long now = host.node().scheduler().nowMillis();
-        List<WakeSchedule.Entry> mine = host.agenda().current().stream()
+        List<WakeSchedule.Entry> mine = host.wakeSchedule().current().stream()
                 .filter(entry -> entry.dueMillis() <= now)
                 .filter(entry -> entry.dueMillis() == 0
                         ? host.placement().keeps(entry.tableId())

@@ -40,7 +40,7 @@ public final class Server implements AutoCloseable {
     private final Host host;
     private final ServerDirectory directory;
     private final HostedTables tables;
-    private final StepDownPolicy fitness;
+    private final StepDownPolicy stepDown;
     private final TableMaker maker;
 
     public Server(NodeContext node, String url, ImportPolicy imports) {
@@ -63,7 +63,7 @@ public final class Server implements AutoCloseable {
                 new Placement(url, membership),
                 new LiveNameSync(node));
         this.tables = new HostedTables(host);
-        this.fitness = new StepDownPolicy(host, tables);
+        this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
@@ -78,7 +78,7 @@ public final class Server implements AutoCloseable {
                 directory.add(host.url());
             }
         });
-        host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, fitness::review);
+        host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, stepDown::review);
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
         host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
@@ -121,7 +121,7 @@ public final class Server implements AutoCloseable {
 
     /** One listing of the store, which opens no table. */
     public List<String> tableNames() {
-        return host.naming().all();
+        return host.liveNames().all();
     }
 
     /** Sees every commit that was acknowledged before this call. */
@@ -138,7 +138,7 @@ public final class Server implements AutoCloseable {
         TableState known = table.known();
         if (!known.id().equals(knownId)
                 || known.header().dropped()
-                || table.succession().leadership().isEmpty()) {
+                || table.takeovers().leadership().isEmpty()) {
             return table(name);
         }
         host.writes().partBegins();
@@ -146,7 +146,7 @@ public final class Server implements AutoCloseable {
     }
 
     public boolean sequences(String table) {
-        return open(table).succession().leadership().isPresent();
+        return open(table).takeovers().leadership().isPresent();
     }
 
     /** The open tables as this server last saw them, with no request to the store. */
@@ -253,11 +253,11 @@ public final class Server implements AutoCloseable {
             case Message.Forward forward ->
                 tables.alreadyHosted(forward.tableId())
                         .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
-            case Message.TryStores question -> fitness.canUse(question.stores());
+            case Message.TryStores question -> stepDown.canUse(question.stores());
             case Message.Ping ping ->
-                tables.alreadyHosted(ping.tableId()).succession().vouch();
+                tables.alreadyHosted(ping.tableId()).takeovers().vouch();
             case Message.Wake wake -> {
-                tables.open(wake.tableId()).summons().callHere();
+                tables.open(wake.tableId()).wakeRequest().callHere();
                 yield true;
             }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
@@ -274,7 +274,7 @@ public final class Server implements AutoCloseable {
         host.candidacy().end();
         Scheduler scheduler = host.node().scheduler();
         CompletableFuture<?>[] each = tables.all().stream()
-                .map(table -> scheduler.start(table.succession()::handOver))
+                .map(table -> scheduler.start(table.takeovers()::handOver))
                 .toArray(CompletableFuture<?>[]::new);
         scheduler.awaitDone(CompletableFuture.allOf(each), LONGEST_HAND_OVER);
     }
@@ -282,7 +282,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         host.lifetime().end();
-        tables.all().forEach(table -> table.succession().resign());
+        tables.all().forEach(table -> table.takeovers().resign());
         host.lifetime().attempt("Leaving the directory", () -> directory.remove(host.url()));
     }
 

@@ -116,7 +116,7 @@ public final class SourceView {
     }
 
     public Optional<Duration> lagIfSequencer() {
-        return table.succession().leadership().map(leader -> leader.follower().lag());
+        return table.takeovers().leadership().map(leader -> leader.follower().lag());
     }
 
     void explainLostFile(String location) {

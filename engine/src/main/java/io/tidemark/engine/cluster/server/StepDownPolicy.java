@@ -57,7 +57,7 @@ final class StepDownPolicy {
 
     /** Called again and again by one thread. */
     void review() {
-        List<StoreTrouble> now = health.ailments();
+        List<StoreTrouble> now = health.troubles();
         if (!now.isEmpty()) {
             recent = now;
             ailedNanos = scheduler.nanoTime();
@@ -84,7 +84,7 @@ final class StepDownPolicy {
     /** The reply to {@link Message.TryStores}. */
     boolean canUse(List<Integer> stores) {
         stores.forEach(store -> complaintNanos.put(store, scheduler.nanoTime()));
-        boolean well = health.ailments().isEmpty();
+        boolean well = health.troubles().isEmpty();
         return stores.stream().allMatch(this::isQuick)
                 && well
                 && host.candidacy().stands()
@@ -126,7 +126,9 @@ final class StepDownPolicy {
         for (HostedTable table : tables.all()) {
             if (table.timeline().loaded() && !table.dropped()) {
                 Leader leader = table.known().leader();
-                if (leader.asleep() ? table.summons().pending() : leader.url().equals(host.url())) {
+                if (leader.asleep()
+                        ? table.wakeRequest().pending()
+                        : leader.url().equals(host.url())) {
                     scheduler.fork(
                             () -> agrees(url, new Message.Wake(table.known().id())));
                 }

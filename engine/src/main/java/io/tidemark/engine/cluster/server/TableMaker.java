@@ -32,13 +32,13 @@ record TableMaker(Host host, HostedTables tables) {
         TableState empty = log.create(
                         header.atLevel(host.placement().membership().agreedLevel()), now)
                 .state();
-        host.agenda()
+        host.wakeSchedule()
                 .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
         HostedTable table = tables.hosted(header.id());
         // A server with nothing to sequence spares the first commit a takeover. Other tables wake at their homes.
         if (tables.all().stream()
-                .allMatch(other -> other.succession().leadership().isEmpty())) {
-            table.summons().callHere();
+                .allMatch(other -> other.takeovers().leadership().isEmpty())) {
+            table.wakeRequest().callHere();
         }
         try {
             first.forEach(table::execute);
@@ -49,7 +49,7 @@ record TableMaker(Host host, HostedTables tables) {
             }
             throw e;
         }
-        if (!host.naming().claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
+        if (!host.liveNames().claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
             table.drop(false);
             throw exists(name);
         }
@@ -57,7 +57,7 @@ record TableMaker(Host host, HostedTables tables) {
     }
 
     private int nextGeneration(String name) {
-        Optional<Catalog.Entry> previous = host.naming().catalog().latest(name);
+        Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
         if (previous.isEmpty()) {
             return 0;
         }
@@ -65,7 +65,7 @@ record TableMaker(Host host, HostedTables tables) {
         TableState old = timeline.fresh().state();
         if (!old.header().dropped()) {
             // This may be the repeat of a request whose server died just after it claimed the name.
-            host.naming().list(timeline);
+            host.liveNames().list(timeline);
             throw exists(name);
         }
         new DroppedTableObjects(host.node().store(), timeline).delete();

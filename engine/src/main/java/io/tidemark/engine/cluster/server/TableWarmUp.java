@@ -26,6 +26,6 @@ record TableWarmUp(Host host, HostedTables tables) {
     }
 
     private boolean othersLead() {
-        return tables.loaded().stream().allMatch(table -> table.succession().ledElsewhere());
+        return tables.loaded().stream().allMatch(table -> table.takeovers().ledElsewhere());
     }
 }

@@ -20,8 +20,8 @@ final class TableWatch {
     private final Host host;
     private final Scheduler scheduler;
     private final Timeline timeline;
-    private final TakeoverPolicy succession;
-    private final WakeRequest summons;
+    private final TakeoverPolicy takeovers;
+    private final WakeRequest wakeRequest;
     private final HostedTables tables;
     private volatile @Nullable Duration loadTime;
     private volatile long confirmedNanos;
@@ -31,13 +31,13 @@ final class TableWatch {
     private volatile boolean visited;
     private volatile boolean nameChecked;
 
-    TableWatch(Host host, HostedTables tables, Timeline timeline, TakeoverPolicy succession, WakeRequest summons) {
+    TableWatch(Host host, HostedTables tables, Timeline timeline, TakeoverPolicy takeovers, WakeRequest wakeRequest) {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.tables = tables;
         this.timeline = timeline;
-        this.succession = succession;
-        this.summons = summons;
+        this.takeovers = takeovers;
+        this.wakeRequest = wakeRequest;
         this.confirmedNanos = scheduler.nanoTime();
     }
 
@@ -52,11 +52,11 @@ final class TableWatch {
         visited = true;
         TableState state = timeline.loaded() ? timeline.known().state() : null;
         if (state == null || state.leader().asleep() || state.header().dropped()) {
-            summons.callHome();
+            wakeRequest.callHome();
         }
     }
 
-    /** The agenda knows a table only by its id. */
+    /** The wake schedule knows a table only by its id. */
     TableState load() {
         long startNanos = scheduler.nanoTime();
         TableState state = timeline.known().state();
@@ -64,7 +64,7 @@ final class TableWatch {
             loadTime = scheduler.since(startNanos);
         }
         if (visited && !nameChecked && !state.header().dropped()) {
-            if (host.naming().list(timeline)) {
+            if (host.liveNames().list(timeline)) {
                 tables.named(state.name(), state.id());
             }
             nameChecked = true;
@@ -88,7 +88,7 @@ final class TableWatch {
     void step() {
         TableState state = load();
         if (state.header().dropped()) {
-            if (seenAlive || summons.pending()) {
+            if (seenAlive || wakeRequest.pending()) {
                 purge(state);
             }
             return;
@@ -97,22 +97,22 @@ final class TableWatch {
         if (state.leader().asleep()) {
             wakeIfCalled(state);
         } else {
-            summons.answered();
-            succession.watch();
-            succession.leadership().ifPresent(this::lead);
+            wakeRequest.answered();
+            takeovers.watch();
+            takeovers.leadership().ifPresent(this::lead);
         }
     }
 
     private void wakeIfCalled(TableState state) {
         Leader leader = state.leader();
-        if (summons.ownTurn()) {
+        if (wakeRequest.ownTurn()) {
             // Before the fence, so that whatever happens next, other servers will look after the table.
             if (announcedEpoch != leader.epoch()) {
-                host.agenda().add(WakeSchedule.Entry.awake(leader.epoch(), state.id()));
+                host.wakeSchedule().add(WakeSchedule.Entry.awake(leader.epoch(), state.id()));
                 announcedEpoch = leader.epoch();
             }
-            succession.watch();
-        } else if (summons.pending()) {
+            takeovers.watch();
+        } else if (wakeRequest.pending()) {
             timeline.fresh();
         }
     }
@@ -126,17 +126,17 @@ final class TableWatch {
     }
 
     private void purge(TableState state) {
-        succession.resign();
-        host.naming().unlist(state);
+        takeovers.resign();
+        host.liveNames().unlist(state);
         new DroppedTableObjects(host.node().store(), timeline).delete();
         long done = Math.max(0, agendaRank - state.instant()) + 1;
         if (done < PURGES) {
             long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << (done - 1));
-            host.agenda().add(new WakeSchedule.Entry(due, state.instant() + done, state.id()));
+            host.wakeSchedule().add(new WakeSchedule.Entry(due, state.instant() + done, state.id()));
         } else {
-            host.agenda().forget(state.id());
+            host.wakeSchedule().forget(state.id());
         }
         seenAlive = false;
-        summons.answered();
+        wakeRequest.answered();
     }
 }
