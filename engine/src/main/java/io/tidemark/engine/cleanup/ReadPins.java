@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
@@ -19,8 +20,21 @@ public final class ReadPins {
         this.term = term;
     }
 
+    /** Gives the readers that an earlier sequencer had a whole lease to find this one. */
+    public void start() {
+        term.state().pins().values().stream()
+                .filter(pin -> pin.kind() == Pin.Kind.LEASED)
+                .forEach(pin -> watch(pin.id()));
+    }
+
     public long take() {
-        long pin = term.record(new PinTaken(Pin.Kind.READ)).instant();
+        boolean mayOutlastTerm = term.state().header().level() >= FeatureLevel.neededBy(Pin.Kind.LEASED);
+        long pin = term.record(new PinTaken(mayOutlastTerm ? Pin.Kind.LEASED : Pin.Kind.READ)).instant();
+        watch(pin);
+        return pin;
+    }
+
+    private void watch(long pin) {
         renewedNanos.put(pin, term.scheduler().nanoTime());
         term.lifetime()
                 .repeatWhile(() -> renewedNanos.containsKey(pin), "Watching pin " + pin, LEASE.dividedBy(3), () -> {
@@ -29,7 +43,6 @@ public final class ReadPins {
                         end(pin);
                     }
                 });
-        return pin;
     }
 
     public void renew(long pin) {

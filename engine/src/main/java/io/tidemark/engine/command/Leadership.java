@@ -40,6 +40,8 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
+ ReadPins readPins = new ReadPins(term);
+ readPins.start();
 
         return new Leadership(
                 term,
@@ -49,8 +51,7 @@ public record Leadership(
                 entries,
                 builds,
                 jobs,
-                new ReadPins(term),
-                follower,
+                readPins, follower,
                 new AlterationGate(term));
     }
 }

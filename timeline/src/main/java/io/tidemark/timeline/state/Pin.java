@@ -1,5 +1,7 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
+
 /**
  * The right of one job to write objects and commit them. Cleanup spares what is written under a pin, and waits for the
  * jobs that began before it. A building index is a pin of its own.
@@ -24,6 +26,9 @@ public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
         READ,
         REPAIR,
         /** Only in logs of version 0.1.0. */
-        PACK
+        PACK,
+        /** Of a read that any server may run, so it outlasts a takeover. */
+        @Since(2)
+        LEASED
     }
 }
