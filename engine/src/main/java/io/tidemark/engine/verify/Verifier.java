@@ -38,7 +38,8 @@ public final class Verifier {
     private final Fingerprints inData;
     private final AtomicLong liveRows = new AtomicLong();
     private final List<String> problems = new ArrayList<>();
-    private long missing;
+    private int filesNamed;
+ private long missing;
     private long extra;
 
     /** With no workers, this server reads everything. */
@@ -56,11 +57,17 @@ public final class Verifier {
         if (onKey) {
             requireEntriesOfFirstImport();
         }
-        readData();
-        compare(ids);
-        long duplicateKeys = onKey ? countDuplicates() : 0;
+        Comparison whole = new Comparison(ids);
+        AtomicLong duplicateKeys = new AtomicLong();
+        List<Runnable> passes = List.of(this::readData, whole::readIndex, () -> duplicateKeys.set(onKey ? countDuplicates() : 0));
+        // Side by side, one pass fills the slots while another waits for its last surveys.
+        view.readers().scheduler().map(passes, surveys.hasWorkers() ? passes.size() : 1, pass -> {
+            pass.run();
+            return pass;
+        });
+        whole.conclude();
         return new Verification(
-                missing + extra == 0, view.instant(), liveRows.get(), missing, extra, duplicateKeys, problems);
+                missing + extra == 0, view.instant(), liveRows.get(), missing, extra, duplicateKeys.get(), problems);
     }
 
     private void readData() {
@@ -84,13 +91,24 @@ public final class Verifier {
                 });
     }
 
-    /** Compares the files with these ascending ids. */
-    private void compare(long[] some) {
-        int mostBundles = Math.clamp(surveys.taskRows() / TASK_ROWS_PER_BUNDLE, 4, 1 << 16);
-        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, some.length - 1) / mostBundles);
-        int bundles = Math.ceilDiv(some.length, 1 << bits);
-        Fingerprints expected = expectedOf(some, bits, bundles);
-        Fingerprints inIndex = readIndex(some, bits, bundles);
+    /** Of the files with some ascending ids. */
+    private final class Comparison {
+        private final long[] some;
+        private final int mostBundles = Math.clamp(surveys.taskRows() / TASK_ROWS_PER_BUNDLE, 4, 1 << 16);
+        private final int bits;
+        private final int bundles;
+        private final Fingerprints inIndex;
+
+        Comparison(long[] some) {
+            this.some = some;
+            this.bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, some.length - 1) / mostBundles);
+            this.bundles = Math.ceilDiv(some.length, 1 << bits);
+            this.inIndex = Fingerprints.of(bundles);
+        }
+
+        /** Once both the data and the index have been read. */
+        void conclude() {
+        Fingerprints expected = expected();
         LongStream.Builder closer = LongStream.builder();
         long looks = bits == 0 ? 0 : Math.max(1, mostBundles >> bits);
         for (int bundle = 0; bundle < bundles; bundle++) {
@@ -105,7 +123,7 @@ public final class Verifier {
             long surplus = inIndex.counts()[bundle] - expected.counts()[bundle];
             missing += surplus == 0 ? 1 : Math.max(0, -surplus);
             extra += surplus == 0 ? 1 : Math.max(0, surplus);
-            if (bits == 0 && problems.size() < MAX_FILES_NAMED) {
+            if (bits == 0 && filesNamed++ < MAX_FILES_NAMED) {
                 DataFile file = files.get(placeOf(some[bundle]));
                 problems.add("The " + inIndex.counts()[bundle] + " entries for "
                         + file.source().location() + " differ from its " + file.rows() + " rows");
@@ -113,11 +131,13 @@ public final class Verifier {
         }
         long[] doubted = closer.build().toArray();
         if (doubted.length > 0) {
-            compare(doubted);
+            Comparison closerLook = new Comparison(doubted);
+ closerLook.readIndex();
+ closerLook.conclude();
         }
     }
 
-    private Fingerprints expectedOf(long[] some, int bits, int bundles) {
+    private Fingerprints expected() {
         Fingerprints expected = Fingerprints.of(bundles);
         for (int i = 0; i < some.length; i++) {
             // Lookups read debt directly, so it has no entries.
@@ -129,19 +149,19 @@ public final class Verifier {
         return expected;
     }
 
-    private Fingerprints readIndex(long[] some, int bits, int bundles) {
+    void readIndex() {
         List<Run> runs = RunFileList.labelled(index, id -> Math.max(Run.DROPPED, Arrays.binarySearch(some, id)));
         RunFileList roster = RunFileList.of(runs);
         Slice shared = surveys.share(roster);
-        Fingerprints found = Fingerprints.of(bundles);
+        
         surveys.takeAll(
                 EntryRange.stripes(index.spec(), runs, surveys.taskRows()),
                 _ -> false,
                 range -> new EntrySurvey(index.spec(), shared, range.shardsOf(runs), range, bits, bundles),
                 survey -> survey.take(view.readers(), roster),
-                (_, ofRange) -> found.addAll(ofRange, 0));
-        return found;
-    }
+                (_, ofRange) -> inIndex.addAll(ofRange, 0));
+ }
+ }
 
     /** Only a first import has duplicates, and their number never rises. */
     private void requireEntriesOfFirstImport() {

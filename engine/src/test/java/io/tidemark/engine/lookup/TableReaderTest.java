@@ -296,7 +296,7 @@ class TableReaderTest {
         List<Object[]> imported = List.of(row("a", "A"), row("b", "B"));
         table.firstImport(imported, imported);
         table.hasWorkers = true;
-        table.looksBeforeWorkersCome.set(2);
+        table.looksBeforeWorkersCome.set(3);
 
         Verification byId = reader.verify("by_id", null);
         assertThat(byId.exact()).isTrue();
