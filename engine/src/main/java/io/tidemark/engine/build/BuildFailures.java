@@ -14,6 +14,12 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.job.Job;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.change.PieceReplaced;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,10 +94,30 @@ final class BuildFailures {
                 .findFirst()
                 .ifPresent(file -> confirm(file, damage));
         for (Segment segment : state.index(index.id()).backfill().segments().values()) {
-            if (segment.pieceRuns().stream().anyMatch(piece -> IndexTasks.holds(piece, damage.location()))) {
-                LOG.warn("Sorting a segment again. {}", damage.getMessage());
-                term.record(new SegmentReset(index.id(), segment.fromId()));
-            }
+            segment.pieces().values().stream()
+                    .filter(piece -> IndexTasks.holds(piece.run(), damage.location()))
+                    .findFirst()
+                    .ifPresent(piece -> sortAgain(state, segment, piece, damage));
+        }
+    }
+
+    /** A piece that has lost a file would number its rows differently, and one made in steps is too large for a task. */
+    private void sortAgain(TableState state, Segment segment, Segment.Piece piece, DamagedObjectException damage) {
+        List<DataFile> files = state.retainedFiles(piece.fromId(), piece.toId()).toList();
+        if (state.header().level() < PieceReplaced.FEATURE_LEVEL
+                || piece.partial()
+                || piece.run().shards().size() > 1
+                || files.size() != piece.run().fileIds().length) {
+            LOG.warn("Sorting a segment again. {}", damage.getMessage());
+            term.record(new SegmentReset(index.id(), segment.fromId()));
+            return;
+        }
+        LOG.warn("Sorting a piece again. {}", damage.getMessage());
+        try (Job job = Job.backfilling(term, index.id())) {
+            Run run = job.await(IndexTasks.index(job, new TaskGroup(Lane.BUILD), index, files, IndexFiles.Purpose.PIECE));
+            term.record(new PieceReplaced(index.id(), segment.fromId(), new Segment.Piece(piece.fromId(), piece.toId(), run)));
+        } catch (TidemarkException setback) {
+            meet(setback);
         }
     }
 

@@ -26,6 +26,7 @@ import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentReset;
+import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;
@@ -70,7 +71,7 @@ final class RecordPaths {
                 world.reachIf(sorted.piece().partial(), RarePath.FILE_SORTED_IN_STEPS);
             }
             case RangeMerged merged -> world.reachIf(merged.range() > 0, RarePath.SEVERAL_RANGES);
-            case SegmentReset _ -> world.reach(RarePath.SEGMENT_SORTED_AGAIN);
+            case SegmentReset _, PieceReplaced _ -> world.reach(RarePath.SEGMENT_SORTED_AGAIN);
             case FilesCovered covered -> {
                 world.reach(RarePath.DEBT_PAID);
                 world.reachIf(

@@ -42,6 +42,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = DuplicatesCounted.class, name = "duplicates-counted"),
     @JsonSubTypes.Type(value = BackfillDivided.class, name = "backfill-divided"),
     @JsonSubTypes.Type(value = PieceSorted.class, name = "piece-sorted"),
+    @JsonSubTypes.Type(value = PieceReplaced.class, name = "piece-replaced"),
     @JsonSubTypes.Type(value = SegmentCut.class, name = "segment-cut"),
     @JsonSubTypes.Type(value = RangeMerged.class, name = "range-merged"),
     @JsonSubTypes.Type(value = SegmentReset.class, name = "segment-reset"),
