@@ -1,5 +1,7 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MergePlan;
@@ -66,8 +68,13 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     }
 
     @Override
-    public boolean mayQueue(int place, int pieces, int unfinished) {
-        return true;
+    public TaskGroup sortingGroup() {
+        return new TaskGroup(Lane.BUILD);
+    }
+
+    @Override
+    public TaskGroup mergingGroup() {
+        return new TaskGroup(Lane.BUILD);
     }
 
     /** Ranges are of one size, so they come in whole rounds over the slots. */

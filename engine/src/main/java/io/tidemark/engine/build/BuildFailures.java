@@ -3,10 +3,15 @@ package io.tidemark.engine.build;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
@@ -14,11 +19,6 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.task.Lane;
-import io.tidemark.engine.job.Job;
-import io.tidemark.format.run.Run;
-import io.tidemark.timeline.change.PieceReplaced;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +114,10 @@ final class BuildFailures {
         }
         LOG.warn("Sorting a piece again. {}", damage.getMessage());
         try (Job job = Job.backfilling(term, index.id())) {
-            Run run = job.await(IndexTasks.index(job, new TaskGroup(Lane.BUILD), index, files, IndexFiles.Purpose.PIECE));
-            term.record(new PieceReplaced(index.id(), segment.fromId(), new Segment.Piece(piece.fromId(), piece.toId(), run)));
+            Run run =
+                    job.await(IndexTasks.index(job, new TaskGroup(Lane.BUILD), index, files, IndexFiles.Purpose.PIECE));
+            term.record(new PieceReplaced(
+                    index.id(), segment.fromId(), new Segment.Piece(piece.fromId(), piece.toId(), run)));
         } catch (TidemarkException setback) {
             meet(setback);
         }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MergePlan;
@@ -63,11 +65,16 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
     }
 
     /**
-     * Two builds then sort by turns, so one that waits for the store overlaps one that waits for the cores. The last quarter
-     * is queued at once: one build ends its sorting first, and its merges fill the slots while the other waits for its last pieces.
+     * Two builds get equal slots, so the lighter one ends its sorting first. Its merge, which needs cores, then runs beside the
+     * other's sorting, which needs the store. It gets fewer slots, so that some of it is left while the other waits for its last pieces.
      */
     @Override
-    public boolean mayQueue(int place, int pieces, int unfinished) {
-        return unfinished < 2 * slots || 4L * place >= 3L * pieces;
+    public TaskGroup sortingGroup() {
+        return TaskGroup.sharing(Lane.BUILD, 2);
+    }
+
+    @Override
+    public TaskGroup mergingGroup() {
+        return TaskGroup.sharing(Lane.BUILD, 1);
     }
 }

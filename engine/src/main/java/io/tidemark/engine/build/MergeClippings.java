@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
@@ -17,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Merges one key range of a large backfill's pieces.
  *
  * @param parts in the order of the pieces
+ * @param receipt where to leave one of the {@link MergeReceipts}
  */
 public record MergeClippings(
-        Layout layout, Cut from, @Nullable Cut to, List<ClipPieces.Part> parts, Output output) implements Task<Shards> {
+        Layout layout,
+        Cut from,
+        @Nullable Cut to,
+        List<ClipPieces.Part> parts,
+        Output output,
+        @Since(MergeReceipts.FEATURE_LEVEL) @Nullable String receipt)
+        implements Task<Shards> {
     private static final int PARALLEL_READS = 32;
 
     @Override
@@ -30,12 +38,16 @@ public record MergeClippings(
             clippings.addAll(some.clippings());
             keepers.putAll(some.keepers());
         }
-        return node.pieces()
+        Shards merged = node.pieces()
                 .merge(
                         node,
                         keepers,
                         (store, prefetch) -> new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache())
                                 .merge(layout, from, to, clippings, output.names(node, "run"))));
+        if (receipt != null) {
+            MergeReceipts.leave(node, receipt, merged);
+        }
+        return merged;
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.PieceSorted;
@@ -14,22 +13,17 @@ import io.tidemark.timeline.change.SegmentCut;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
 final class SegmentBackfill {
-
-    private static final Duration LOOK_FOR_MORE_SLOTS = Duration.ofSeconds(1);
 
     /**
      * @param begun the run so far of a file that is sorted in steps
@@ -56,31 +50,24 @@ final class SegmentBackfill {
     /** Returns when all the sorting is queued. The future completes once the segment's last record is submitted. */
     CompletableFuture<?> start(Segment segment) {
         if (segment.cuts() != null) {
-            return term.scheduler().start(() -> merge(segment));
+            return term.scheduler().start(() -> merger(segment).resume());
         }
         long rows = retainedRows(segment.fromId(), segment.toId());
         List<CompletableFuture<Run>> sorting = queueSorting(segment, rows);
-        return term.scheduler().start(() -> merge(cut(segment, rows, sorting)));
+        return term.scheduler().start(() -> merger(cut(segment, rows, sorting)).run());
     }
 
     private List<CompletableFuture<Run>> queueSorting(Segment segment, long rows) {
-        TaskGroup group = new TaskGroup(Lane.BUILD);
+        TaskGroup group = sizes(rows).sortingGroup();
         Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
         // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
         List<Gap> gaps = Groups.spread(unsorted(segment, rows), Gap::manyFiles);
-        AtomicInteger unfinished = new AtomicInteger();
+
         for (Gap gap : gaps) {
-            BooleanSupplier inTurn =
-                    () -> job.failed() || sizes(rows).mayQueue(sorting.size(), gaps.size(), unfinished.get());
-            while (!term.awaitCondition(LOOK_FOR_MORE_SLOTS, inTurn)) {
-                job.check();
-            }
             job.check();
-            unfinished.incrementAndGet();
             sorting.put(
                     gap.fromId(),
                     job.vital(sortInTime(segment, rows, gap, group).thenApply(piece -> {
-                        unfinished.decrementAndGet();
                         job.record(new PieceSorted(index.id(), segment.fromId(), piece));
                         return piece.run();
                     })));
@@ -205,7 +192,7 @@ final class SegmentBackfill {
                 });
     }
 
-    private void merge(Segment segment) {
-        new SegmentMerge(term, job, index, pacer, segment).run();
+    private SegmentMerge merger(Segment segment) {
+        return new SegmentMerge(term, job, index, pacer, segment);
     }
 }

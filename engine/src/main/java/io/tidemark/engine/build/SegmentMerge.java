@@ -16,9 +16,12 @@ import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.state.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Has workers merge the ranges of a sorted segment that the timeline has not recorded yet. */
 record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment segment) {
@@ -30,10 +33,19 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
     private static final long MOST_DIRECTORY_BYTES_PER_TASK = 16 << 20;
 
     private interface RangeTasks {
-        CompletableFuture<List<Shard>> start(int place, TaskGroup group);
+        CompletableFuture<List<Shard>> start(int place, TaskGroup group, CompletableFuture<?> noLongerNeeded);
     }
 
     void run() {
+        merge(false);
+    }
+
+    /** The tasks of an earlier attempt may still be running. */
+    void resume() {
+        merge(true);
+    }
+
+    private void merge(boolean resumed) {
         Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
         List<Run> pieces = segment.pieceRuns();
         if (cuts.points().isEmpty() && needsNoMerge(pieces)) {
@@ -51,32 +63,57 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                 .toList();
         long rows = IndexTasks.coveredRows(pieces);
         PieceHolders keepers = new PieceHolders(segment, term.board().workerUrls());
-        RangeTasks tasks = Sizes.isLarge(rows, term.settings())
-                ? ofClippings(pieces, cuts.points(), wanted, keepers)
+        boolean large = Sizes.isLarge(rows, term.settings());
+        MergeReceipts receipts = large && term.state().header().level() >= MergeReceipts.FEATURE_LEVEL
+                ? new MergeReceipts(term.node(), job, cuts.instant())
+                : null;
+        Map<Integer, CompletableFuture<List<Shard>>> merged = new TreeMap<>();
+        List<CompletableFuture<Void>> recorded = new ArrayList<>();
+        for (int range : wanted) {
+            CompletableFuture<List<Shard>> result = new CompletableFuture<>();
+            merged.put(range, result);
+            recorded.add(job.vital(result.thenAccept(shards ->
+                    job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), range, shards)))));
+        }
+        List<Integer> places = IntStream.range(0, wanted.size()).boxed().toList();
+        if (resumed && receipts != null) {
+            term.scheduler().start(() -> receipts.collect(merged));
+            // The first ranges are those that were running, so they get the most time to end.
+            places = places.reversed();
+        }
+        RangeTasks tasks = large
+                ? ofClippings(pieces, cuts.points(), wanted, keepers, receipts)
                 : ofWholePieces(pieces, cuts.points(), wanted, keepers);
-        TaskGroup group = new TaskGroup(Lane.BUILD);
-        List<CompletableFuture<Void>> merging = new ArrayList<>();
-        for (int place = 0; place < wanted.size(); place++) {
-            int range = wanted.get(place);
-            pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
-            merging.add(job.vital(tasks.start(place, group)
-                    .thenAccept(shards ->
-                            job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), range, shards)))));
+        TaskGroup group =
+                Sizes.of(rows, term.settings(), term.board().slots(), 0).mergingGroup();
+        for (int place : places) {
+            CompletableFuture<List<Shard>> result = Objects.requireNonNull(merged.get(wanted.get(place)));
+            if (!result.isDone()) {
+                pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
+                tasks.start(place, group, result).whenComplete((shards, failure) -> {
+                    var unused = failure == null ? result.complete(shards) : result.completeExceptionally(failure);
+                });
+            }
         }
         term.board().seal(group);
-        job.awaitAll(merging);
+        job.awaitAll(recorded);
     }
 
     private RangeTasks ofWholePieces(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceHolders keepers) {
         List<RangeMerge> ranges = MergePlan.ranges(pieces, cuts);
-        return (place, group) -> {
+        return (place, group, _) -> {
             RangeMerge range = ranges.get(wanted.get(place));
             return IndexTasks.merge(job, group, index, range, keepers.of(range), List.of());
         };
     }
 
     /** Clippings take a second or two, so they are not recorded, and a new sequencer has them made again. */
-    private RangeTasks ofClippings(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceHolders keepers) {
+    private RangeTasks ofClippings(
+            List<Run> pieces,
+            List<Cut> cuts,
+            List<Integer> wanted,
+            PieceHolders keepers,
+            @Nullable MergeReceipts receipts) {
         List<MergeSource> sources = MergePlan.sources(pieces);
         double bytes = sources.stream()
                 .mapToLong(source -> source.address().directoryLength())
@@ -91,19 +128,21 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                         .toList();
         term.board().seal(clipping);
         List<ClipPieces.Written> clipped = job.awaitAll(running);
-        return (place, group) -> {
+        return (place, group, noLongerNeeded) -> {
             int range = wanted.get(place);
             List<ClipPieces.Part> parts =
                     clipped.stream().map(written -> written.part(place)).toList();
-            return job.run(
-                            new MergeClippings(
-                                    index.layout(),
-                                    MergePlan.from(cuts, range),
-                                    MergePlan.to(cuts, range),
-                                    parts,
-                                    job.output()),
-                            group)
-                    .thenApply(Shards::list);
+            CompletableFuture<Shards> task = job.run(
+                    new MergeClippings(
+                            index.layout(),
+                            MergePlan.from(cuts, range),
+                            MergePlan.to(cuts, range),
+                            parts,
+                            job.output(),
+                            receipts == null ? null : receipts.locationOf(range)),
+                    group);
+            noLongerNeeded.whenComplete((_, _) -> task.cancel(false));
+            return task.thenApply(Shards::list);
         };
     }
 

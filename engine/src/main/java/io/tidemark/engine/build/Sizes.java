@@ -1,6 +1,7 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
@@ -34,6 +35,7 @@ sealed interface Sizes permits BackfillSizes, LargeSizes {
 
     IndexFiles.Purpose purpose(boolean wholeSegment, long rows);
 
-    /** Whether the sorting task at this place is queued while that many earlier ones are unfinished. */
-    boolean mayQueue(int place, int pieces, int unfinished);
+    TaskGroup sortingGroup();
+
+    TaskGroup mergingGroup();
 }

@@ -29,7 +29,8 @@ public final class ReadPins {
 
     public long take() {
         boolean mayOutlastTerm = term.state().header().level() >= FeatureLevel.neededBy(Pin.Kind.LEASED);
-        long pin = term.record(new PinTaken(mayOutlastTerm ? Pin.Kind.LEASED : Pin.Kind.READ)).instant();
+        long pin = term.record(new PinTaken(mayOutlastTerm ? Pin.Kind.LEASED : Pin.Kind.READ))
+                .instant();
         watch(pin);
         return pin;
     }

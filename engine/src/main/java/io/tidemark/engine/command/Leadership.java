@@ -40,18 +40,10 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
- ReadPins readPins = new ReadPins(term);
- readPins.start();
+        ReadPins readPins = new ReadPins(term);
+        readPins.start();
 
         return new Leadership(
-                term,
-                writes,
-                imports,
-                hashes,
-                entries,
-                builds,
-                jobs,
-                readPins, follower,
-                new AlterationGate(term));
+                term, writes, imports, hashes, entries, builds, jobs, readPins, follower, new AlterationGate(term));
     }
 }

@@ -78,7 +78,11 @@ public final class Job implements AutoCloseable {
         return run(task, group, null);
     }
 
-    /** @param worker the only one that may run it, or null for any */
+    /**
+     * Cancelling the future withdraws the task.
+     *
+     * @param worker the only one that may run it, or null for any
+     */
     public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group, @Nullable String worker) {
         CompletableFuture<Result> result = term.board().submit(snapshot.id(), task, group, worker);
         synchronized (tasks) {
@@ -93,7 +97,9 @@ public final class Job implements AutoCloseable {
             }
             return done.get(task.resultType());
         });
-        return term.lostFiles().explained(outcome, term.scheduler());
+        CompletableFuture<R> explained = term.lostFiles().explained(outcome, term.scheduler());
+        explained.whenComplete((_, _) -> result.cancel(false));
+        return explained;
     }
 
     /** Queues a record behind this job's earlier ones. A refusal fails the job. */

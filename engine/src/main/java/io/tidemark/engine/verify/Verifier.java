@@ -39,7 +39,7 @@ public final class Verifier {
     private final AtomicLong liveRows = new AtomicLong();
     private final List<String> problems = new ArrayList<>();
     private int filesNamed;
- private long missing;
+    private long missing;
     private long extra;
 
     /** With no workers, this server reads everything. */
@@ -59,7 +59,8 @@ public final class Verifier {
         }
         Comparison whole = new Comparison(ids);
         AtomicLong duplicateKeys = new AtomicLong();
-        List<Runnable> passes = List.of(this::readData, whole::readIndex, () -> duplicateKeys.set(onKey ? countDuplicates() : 0));
+        List<Runnable> passes =
+                List.of(this::readData, whole::readIndex, () -> duplicateKeys.set(onKey ? countDuplicates() : 0));
         // Side by side, one pass fills the slots while another waits for its last surveys.
         view.readers().scheduler().map(passes, surveys.hasWorkers() ? passes.size() : 1, pass -> {
             pass.run();
@@ -108,60 +109,60 @@ public final class Verifier {
 
         /** Once both the data and the index have been read. */
         void conclude() {
-        Fingerprints expected = expected();
-        LongStream.Builder closer = LongStream.builder();
-        long looks = bits == 0 ? 0 : Math.max(1, mostBundles >> bits);
-        for (int bundle = 0; bundle < bundles; bundle++) {
-            if (inIndex.matches(expected, bundle)) {
-                continue;
+            Fingerprints expected = expected();
+            LongStream.Builder closer = LongStream.builder();
+            long looks = bits == 0 ? 0 : Math.max(1, mostBundles >> bits);
+            for (int bundle = 0; bundle < bundles; bundle++) {
+                if (inIndex.matches(expected, bundle)) {
+                    continue;
+                }
+                if (looks-- > 0) {
+                    Arrays.stream(some, bundle << bits, Math.min(some.length, (bundle + 1) << bits))
+                            .forEach(closer);
+                    continue;
+                }
+                long surplus = inIndex.counts()[bundle] - expected.counts()[bundle];
+                missing += surplus == 0 ? 1 : Math.max(0, -surplus);
+                extra += surplus == 0 ? 1 : Math.max(0, surplus);
+                if (bits == 0 && filesNamed++ < MAX_FILES_NAMED) {
+                    DataFile file = files.get(placeOf(some[bundle]));
+                    problems.add("The " + inIndex.counts()[bundle] + " entries for "
+                            + file.source().location() + " differ from its " + file.rows() + " rows");
+                }
             }
-            if (looks-- > 0) {
-                Arrays.stream(some, bundle << bits, Math.min(some.length, (bundle + 1) << bits))
-                        .forEach(closer);
-                continue;
-            }
-            long surplus = inIndex.counts()[bundle] - expected.counts()[bundle];
-            missing += surplus == 0 ? 1 : Math.max(0, -surplus);
-            extra += surplus == 0 ? 1 : Math.max(0, surplus);
-            if (bits == 0 && filesNamed++ < MAX_FILES_NAMED) {
-                DataFile file = files.get(placeOf(some[bundle]));
-                problems.add("The " + inIndex.counts()[bundle] + " entries for "
-                        + file.source().location() + " differ from its " + file.rows() + " rows");
+            long[] doubted = closer.build().toArray();
+            if (doubted.length > 0) {
+                Comparison closerLook = new Comparison(doubted);
+                closerLook.readIndex();
+                closerLook.conclude();
             }
         }
-        long[] doubted = closer.build().toArray();
-        if (doubted.length > 0) {
-            Comparison closerLook = new Comparison(doubted);
- closerLook.readIndex();
- closerLook.conclude();
+
+        private Fingerprints expected() {
+            Fingerprints expected = Fingerprints.of(bundles);
+            for (int i = 0; i < some.length; i++) {
+                // Lookups read debt directly, so it has no entries.
+                if (!index.coverage().debt().contains(some[i])) {
+                    int place = placeOf(some[i]);
+                    expected.add(i >> bits, inData.counts()[place], Fingerprints.weightOf(i) * inData.sums()[place]);
+                }
+            }
+            return expected;
+        }
+
+        void readIndex() {
+            List<Run> runs = RunFileList.labelled(index, id -> Math.max(Run.DROPPED, Arrays.binarySearch(some, id)));
+            RunFileList roster = RunFileList.of(runs);
+            Slice shared = surveys.share(roster);
+
+            surveys.takeAll(
+                    EntryRange.stripes(index.spec(), runs, surveys.taskRows()),
+                    _ -> false,
+                    range -> new EntrySurvey(index.spec(), shared, range.shardsOf(runs), range, bits, bundles),
+                    survey -> survey.take(view.readers(), roster),
+                    (_, ofRange) -> inIndex.addAll(ofRange, 0));
         }
     }
-
-    private Fingerprints expected() {
-        Fingerprints expected = Fingerprints.of(bundles);
-        for (int i = 0; i < some.length; i++) {
-            // Lookups read debt directly, so it has no entries.
-            if (!index.coverage().debt().contains(some[i])) {
-                int place = placeOf(some[i]);
-                expected.add(i >> bits, inData.counts()[place], Fingerprints.weightOf(i) * inData.sums()[place]);
-            }
-        }
-        return expected;
-    }
-
-    void readIndex() {
-        List<Run> runs = RunFileList.labelled(index, id -> Math.max(Run.DROPPED, Arrays.binarySearch(some, id)));
-        RunFileList roster = RunFileList.of(runs);
-        Slice shared = surveys.share(roster);
-        
-        surveys.takeAll(
-                EntryRange.stripes(index.spec(), runs, surveys.taskRows()),
-                _ -> false,
-                range -> new EntrySurvey(index.spec(), shared, range.shardsOf(runs), range, bits, bundles),
-                survey -> survey.take(view.readers(), roster),
-                (_, ofRange) -> inIndex.addAll(ofRange, 0));
- }
- }
 
     /** Only a first import has duplicates, and their number never rises. */
     private void requireEntriesOfFirstImport() {

@@ -153,8 +153,9 @@ class PieceExchangeTest {
                 .run(keeper);
         NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 
-        Shards merged =
-                new MergeClippings(Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT).run(merger);
+        Shards merged = new MergeClippings(
+                        Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT, null)
+                .run(merger);
 
         assertThat(calls).hasValue(1);
         assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(1);

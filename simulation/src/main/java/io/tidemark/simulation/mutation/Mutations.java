@@ -219,6 +219,11 @@ final class Mutations {
                     "Take the workers' word",
                     new Edit("MissingFileCheck", "failure == null ||", "failure == null || store != null ||")),
             new Mutation(
+                    "own-receipts",
+                    "A merge takes only the receipts of its own cuts",
+                    "Name a receipt by its range alone",
+                    new Edit("MergeReceipts", "prefix() + cutInstant + ", "prefix() + ")),
+            new Mutation(
                     "confirmed-damage",
                     "A build fails on a data file only if the sequencer cannot read it either",
                     "Take the workers' word",

@@ -1,8 +1,8 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
 
 /** A server takes over as sequencer. The old one's jobs end with it, so their pins do too, but not those of readers. An empty URL says that it has left. */
 public record Fenced(String url) implements Change {

@@ -1,8 +1,7 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.timeline.state.Segment;
-
 import io.tidemark.core.Since;
+import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 

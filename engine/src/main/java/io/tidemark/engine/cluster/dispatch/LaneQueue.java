@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's tasks. The table with the fewest running is served next, so no backlog holds up another table. Guarded by the board. */
@@ -17,7 +18,24 @@ final class LaneQueue {
         final Deque<Ticket> ahead = new ArrayDeque<>();
 
         final Deque<Ticket> others = new ArrayDeque<>();
+        final Map<TaskGroup, Deque<Ticket>> weighted = new LinkedHashMap<>();
         int running;
+
+        Deque<Ticket> queueOf(TaskGroup group) {
+            return group.weight == 0 ? others : weighted.computeIfAbsent(group, _ -> new ArrayDeque<>());
+        }
+
+        boolean isIdle() {
+            weighted.values().removeIf(Deque::isEmpty);
+            return running == 0 && ahead.isEmpty() && others.isEmpty() && weighted.isEmpty();
+        }
+
+        List<Deque<Ticket>> queuesInTurn() {
+            Stream<Deque<Ticket>> neediestFirst = weighted.keySet().stream()
+                    .sorted(Comparator.comparingDouble(group -> (double) group.running / group.weight))
+                    .map(this::queueOf);
+            return Stream.concat(Stream.of(ahead, others), neediestFirst).toList();
+        }
     }
 
     /** The one that was served longest ago comes first. */
@@ -28,7 +46,7 @@ final class LaneQueue {
 
     void add(Ticket ticket, boolean ahead) {
         OfTable table = of(ticket.table);
-        (ahead ? table.ahead : table.others).add(ticket);
+        (ahead ? table.ahead : table.queueOf(ticket.group)).add(ticket);
         ticket.queued = true;
         waiting++;
     }
@@ -36,13 +54,13 @@ final class LaneQueue {
     /** Drops the finished and withdrawn tasks that it passes. */
     @Nullable
     Ticket take(Predicate<String> tableMayRun, Predicate<Ticket> suits) {
-        tables.values().removeIf(table -> table.running == 0 && table.ahead.isEmpty() && table.others.isEmpty());
+        tables.values().removeIf(OfTable::isIdle);
         List<String> inTurn = tables.keySet().stream()
                 .filter(tableMayRun)
                 .sorted(Comparator.comparingInt(this::running))
                 .toList();
         for (String table : inTurn) {
-            for (Deque<Ticket> queue : List.of(of(table).ahead, of(table).others)) {
+            for (Deque<Ticket> queue : of(table).queuesInTurn()) {
                 if (takeFrom(queue, suits) instanceof Ticket ticket) {
                     tables.put(table, tables.remove(table));
                     return ticket;
@@ -72,6 +90,7 @@ final class LaneQueue {
     /** Counts a copy of a task that has begun, or with -1 one that has ended. */
     void count(Ticket ticket, int change) {
         ticket.running += change;
+        ticket.group.running += change;
         of(ticket.table).running += change;
         running += change;
     }

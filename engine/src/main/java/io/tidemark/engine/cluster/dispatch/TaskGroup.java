@@ -17,6 +17,10 @@ public final class TaskGroup {
 
     final Lane lane;
     final boolean brief;
+    /** Zero for a group whose tasks are served in the order of their submission. */
+    final int weight;
+
+    int running;
     final Set<String> doneBy = new HashSet<>();
     long submitted;
     boolean sealed;
@@ -29,8 +33,18 @@ public final class TaskGroup {
 
     /** @param brief a few short tasks, which go ahead of a lane's long rounds */
     public TaskGroup(Lane lane, boolean brief) {
+        this(lane, brief, 0);
+    }
+
+    private TaskGroup(Lane lane, boolean brief, int weight) {
         this.lane = lane;
         this.brief = brief;
+        this.weight = weight;
+    }
+
+    /** For thousands of tasks. They come after a table's others, and such groups divide its slots by their weights. */
+    public static TaskGroup sharing(Lane lane, int weight) {
+        return new TaskGroup(lane, false, weight);
     }
 
     void finished(long nanos) {

@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,24 @@ class TaskBoardTest {
     private final StoppedClock clock = new StoppedClock();
     private final WritesInFlight writes = new WritesInFlight(clock);
     private final TaskBoard board = new TaskBoard(clock, writes);
+
+    @Test
+    void largeGroupsDivideTheSlotsByWeightAfterTheOtherTasks() {
+        List<Task<?>> tasks = IntStream.range(0, 3)
+                .<Task<?>>mapToObj(i -> new DeleteObjects(List.of("of weight " + i)))
+                .toList();
+        for (int weight : new int[] {1, 2}) {
+            TaskGroup group = TaskGroup.sharing(Lane.BUILD, weight);
+            IntStream.range(0, 20).forEach(_ -> board.submit(tasks.get(weight), group));
+        }
+        board.submit(tasks.getFirst(), new TaskGroup(Lane.BUILD));
+
+        List<Integer> weights = poll("worker").stream()
+                .map(given -> tasks.indexOf(Smile.read(given.task(), Task.class)))
+                .toList();
+
+        assertThat(weights).containsExactlyInAnyOrder(0, 1, 1, 1, 2, 2, 2, 2, 2, 2);
+    }
 
     @Test
     void aSilentWorkersTaskGoesToAnother() {

@@ -1,0 +1,73 @@
+package io.tidemark.engine.build;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Job;
+import io.tidemark.format.part.HashPrefix;
+import io.tidemark.format.run.Shard;
+import io.tidemark.timeline.log.Smile;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A merging task leaves its result in the store too, so the next sequencer finds those that ended after a takeover.
+ * A receipt that is missing or damaged costs only that task.
+ *
+ * <pre>receipt = Envelope("TMRC", 1) of smile(Shards)</pre>
+ *
+ * @param cutInstant of the segment's cuts, which no other merge shares
+ */
+record MergeReceipts(NodeContext node, Job job, long cutInstant) {
+    static final int FEATURE_LEVEL = 2;
+
+    private static final Envelope ENVELOPE = new Envelope("TMRC", 1);
+    private static final int PARALLEL_READS = 32;
+    private static final Duration PAUSE = Duration.ofMillis(1500);
+
+    /** Together they last longer than a task. */
+    private static final int LOOKS = 20;
+
+    /** The task does not wait, since a fixed name cannot pass over a slow store. */
+    static void leave(NodeContext node, String location, Shards result) {
+        node.scheduler().start(() -> node.store().putIfAbsent(location, ENVELOPE.seal(Smile.write(result))));
+    }
+
+    String locationOf(int range) {
+        return HashPrefix.tagged(job.output().prefix() + cutInstant + "-" + range + ".receipt");
+    }
+
+    /** Completes the ranges whose receipts are there, or soon come. */
+    void collect(Map<Integer, CompletableFuture<List<Shard>>> merged) {
+        for (int look = 0; look < LOOKS && !job.failed(); look++) {
+            List<Map.Entry<Integer, CompletableFuture<List<Shard>>>> open = merged.entrySet().stream()
+                    .filter(range -> !range.getValue().isDone())
+                    .toList();
+            if (open.isEmpty()) {
+                return;
+            }
+            node.scheduler()
+                    .map(open, PARALLEL_READS, range -> read(range.getKey()).map(range.getValue()::complete));
+            node.scheduler().sleep(PAUSE);
+        }
+    }
+
+    private Optional<List<Shard>> read(int range) {
+        String location = locationOf(range);
+        try {
+            if (node.store().stat(location).isEmpty()) {
+                return Optional.empty();
+            }
+            ByteBuffer body = ENVELOPE.open(node.store().get(location), location);
+            byte[] encoded = new byte[body.remaining()];
+            body.get(encoded);
+            return Optional.of(Smile.read(encoded, Shards.class).list());
+        } catch (TidemarkException unusable) {
+            return Optional.empty();
+        }
+    }
+}
