@@ -20,7 +20,7 @@ final class AnalystCommand extends ScenarioCommand {
     @Option(
             names = "--reads",
             split = ",",
-            description = "What to measure, in turn: lookups (the default), plans, scans, stalled, none.")
+            description = "What to measure, in turn: lookups (the default), covered, plans, scans, stalled, none.")
     List<HeavyRead> reads = List.of(HeavyRead.LOOKUPS);
 
     @Option(names = "--keys-per-second", description = "Key lookups throughout. Default: ${DEFAULT-VALUE}.")

@@ -1,5 +1,7 @@
 package io.tidemark.bench.scenario;
 
+import java.util.stream.Stream;
+
 import io.tidemark.bench.measure.Latency;
 import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
@@ -11,8 +13,6 @@ import java.util.List;
 /** Times commits and key lookups in idle windows, by turns with windows in which an analyst reads all that they can. */
 public record AnalystScenario(
         List<HeavyRead> reads, double keysPerSecond, Duration warmUp, Duration window, int cycles) {
-    private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
-
     record Result(
             HeavyRead read,
             Latency readMs,
@@ -23,8 +23,9 @@ public record AnalystScenario(
     record Figures(List<Result> reads) {}
 
     public Report run(Trial trial) {
+        List<IndexKind> indexes = Stream.concat(Stream.of(IndexKind.KEY), reads.stream().map(HeavyRead::index)).distinct().toList();
         trial.startTraffic();
-        new IndexBuild(trial, INDEXES, 0).awaitReady();
+        new IndexBuild(trial, indexes, 0).awaitReady();
         new LookupLoad(keysPerSecond, 0, false).warmUp(trial, warmUp);
         Lookups keys = trial.lookups(IndexKind.KEY);
         Runnable stop = keys.start(
@@ -35,7 +36,7 @@ public record AnalystScenario(
         } finally {
             stop.run();
         }
-        trial.drain(INDEXES);
+        trial.drain(indexes);
         return new Report(trial.summary(trial.verdict()), new Figures(results));
     }
 

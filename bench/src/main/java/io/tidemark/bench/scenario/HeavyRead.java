@@ -22,6 +22,8 @@ public enum HeavyRead {
     NONE,
     /** Looks up postcodes whose rows lie in nearly every file. */
     LOOKUPS,
+    /** The same through a covering index. */
+    COVERED,
     /** Has Iceberg scans planned for such postcodes. */
     PLANS,
     /** Downloads the table's first million rows. */
@@ -35,6 +37,10 @@ public enum HeavyRead {
     private static final int STALLED_READERS = 4;
     private static final String PARQUET = "application/vnd.apache.parquet";
 
+    IndexKind index() {
+        return this == COVERED ? IndexKind.COVERING_POSTCODE : IndexKind.POSTCODE;
+    }
+
     /** Reads one after another for at least this long, and adds each one's time. */
     void keepUp(Trial trial, Duration length, Samples times) {
         long start = System.nanoTime();
@@ -44,8 +50,8 @@ public enum HeavyRead {
                     COMMONEST_RANK + trial.rig().scheduler().random().nextInt(RANKS));
             switch (this) {
                 case NONE -> trial.idle(length);
-                case LOOKUPS ->
-                    trial.lookups(IndexKind.POSTCODE).ask(new Question.Postcode(postcode), OptionalLong.empty(), began);
+                case LOOKUPS, COVERED ->
+                    trial.lookups(index()).ask(new Question.Postcode(postcode), OptionalLong.empty(), began);
                 case PLANS -> plan(trial, postcode);
                 case SCANS -> scan(trial);
                 case STALLED -> stall(trial, length);

@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import java.util.HashMap;
+
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.CoveringKeys;
@@ -54,9 +56,8 @@ final class EntryFinder {
         for (Search search : searches) {
             List<KeyRange> ranges = window.clip(search.ranges());
             if (!ranges.isEmpty()) {
-                Collector collector = new Collector(window, search.addresses());
-                view.fanout().map(search.runs(), run -> search(run, ranges, collector));
-                view.fanout().map(search.debt(), file -> scan(file, new KeyRanges(ranges), collector));
+                view.fanout().map(search.runs(), run -> search(run, ranges, new Collector(window, search.addresses())));
+                view.fanout().map(search.debt(), file -> scan(file, new KeyRanges(ranges), new Collector(window, search.addresses())));
             }
         }
         List<Entry> found = window.finish();
@@ -144,9 +145,12 @@ final class EntryFinder {
         return spec.covering() ? CoveringKeys.endOfKey(entry, 0, entry.length) : entry.length;
     }
 
+    /** For one run or file. */
     private final class Collector implements RunReader.KeyConsumer {
         private final EntryWindow window;
         private final LongPredicate addresses;
+        /** A large answer has several rows of most files, and asking the table's state is a walk down a tree. */
+        private final Map<Long, Boolean> searched = new HashMap<>();
 
         Collector(EntryWindow window, LongPredicate addresses) {
             this.window = window;
@@ -156,7 +160,7 @@ final class EntryFinder {
         @Override
         public void accept(byte[] bytes, int start, int end, long fileId, int position) {
             long address = Address.of(fileId, position);
-            if (addresses.test(address) && places.searches(fileId)) {
+            if (addresses.test(address) && searched.computeIfAbsent(fileId, places::searches)) {
                 window.offer(new Entry(Arrays.copyOfRange(bytes, start, end), address));
             }
         }

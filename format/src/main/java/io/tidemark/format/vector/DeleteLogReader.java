@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DeleteLogReader {
     private static final int PARALLEL_SHARDS = 32;
     private static final int PARALLEL_FILTERS = 8;
+    /** Each false hit costs a block. At 4 bytes a delete, one row in 1,700 is one. */
+    private static final long FILTER_SLOTS_PER_DELETE = 2;
+
     private static final long MIXER = 0x9E3779B97F4A7C15L;
     /** A search that needs one block in this many reads them all, and leaves a filter of their addresses. */
     private static final int BLOCKS_PER_BLOCK_NEEDED = 8;
@@ -35,6 +38,8 @@ public final class DeleteLogReader {
     private record SectionKey(Slice origin) implements CacheKey {}
 
     private record FilterKey(Slice origin) implements CacheKey {}
+
+    private record Doubt(long address, long instant, int section, int place) {}
 
     private record Section(DeleteLogFormat.Head head, int number, AddressRanges wanted) {}
 
@@ -113,7 +118,7 @@ public final class DeleteLogReader {
 
     private HashFilter makeFilter(DeleteLogFormat.Head head) {
         DeleteLogShard shard = head.shard();
-        HashFilter filter = new HashFilter(shard.deletes(), KeyHash.BITS);
+        HashFilter filter = new HashFilter(FILTER_SLOTS_PER_DELETE * shard.deletes(), KeyHash.BITS);
         List<Section> blocks = blocksIn(head, AddressRanges.of(shard.first(), shard.last() + 1));
         Iterator<ByteBuffer> bodies = open(blocks, false).iterator();
         blocks.forEach(block -> visit(block, bodies.next(), (address, instant, doubt) -> filter.add(hash(address))));
@@ -137,35 +142,26 @@ public final class DeleteLogReader {
     }
 
     private DigestRows read(List<Section> blocks, boolean keep) {
-        List<ByteBuffer> bodies = open(blocks, keep);
+        Iterator<ByteBuffer> bodies = open(blocks, keep).iterator();
         List<Section> doubted = new ArrayList<>();
-        List<ByteBuffer> doubtedBodies = new ArrayList<>();
+        List<Doubt> doubts = new ArrayList<>();
         DigestRows found = new DigestRows();
-        for (int i = 0; i < blocks.size(); i++) {
-            boolean[] anyDoubt = {false};
-            visit(blocks.get(i), bodies.get(i), (address, instant, doubt) -> {
+        for (Section block : blocks) {
+            int doubtsBefore = doubts.size();
+            visit(block, bodies.next(), (address, instant, doubt) -> {
                 if (doubt < 0) {
                     found.add(address, instant, KeyDigest.NONE);
+                } else {
+                    doubts.add(new Doubt(address, instant, doubted.size(), doubt));
                 }
-                anyDoubt[0] |= doubt >= 0;
             });
-            if (anyDoubt[0]) {
-                doubted.add(blocks.get(i));
-                doubtedBodies.add(bodies.get(i));
+            if (doubts.size() > doubtsBefore) {
+                doubted.add(new Section(block.head(), block.head().digestsOf(block.number()), block.wanted()));
             }
         }
-        List<ByteBuffer> digests = open(
-                doubted.stream()
-                        .map(block -> new Section(block.head(), block.head().digestsOf(block.number()), block.wanted()))
-                        .toList(),
-                keep);
-        for (int i = 0; i < doubted.size(); i++) {
-            ByteBuffer ofBlock = digests.get(i);
-            visit(doubted.get(i), doubtedBodies.get(i), (address, instant, doubt) -> {
-                if (doubt >= 0) {
-                    found.add(address, instant, DeleteLogFormat.digest(ofBlock, doubt));
-                }
-            });
+        List<ByteBuffer> digests = open(doubted, keep);
+        for (Doubt doubt : doubts) {
+            found.add(doubt.address(), doubt.instant(), DeleteLogFormat.digest(digests.get(doubt.section()), doubt.place()));
         }
         return found;
     }

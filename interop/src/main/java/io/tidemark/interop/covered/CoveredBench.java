@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
                 "Times covered lookups under ingest, on an import of some files or on the follower of a table of them.")
 public final class CoveredBench implements Callable<Integer> {
     private static final int FAULTS_SHOWN = 10;
+    private static final Duration IDLE = Duration.ofSeconds(4);
 
     private enum Kind {
         POSTCODE,
@@ -131,7 +132,7 @@ public final class CoveredBench implements Callable<Integer> {
         try {
             for (Kind kind : kinds) {
                 Index index = build(target.table(), kind);
-                time(index, kind, kind == Kind.KEY ? shipments::anyKey : shipments::anyPostcode, asker, feed, cluster);
+                time(index, kind, kind == Kind.KEY ? shipments::anyKey : shipments::anyPostcode, asker, feed, cluster, scheduler);
                 index.drop();
                 target.table().clean(null);
             }
@@ -166,10 +167,11 @@ public final class CoveredBench implements Callable<Integer> {
             Function<RandomGenerator, Subject> subjects,
             Asker asker,
             Feed feed,
-            LocalCluster cluster) {
+            LocalCluster cluster, Scheduler scheduler) {
         double rate = kind == Kind.KEY ? keyRate : postcodeRate;
         asker.run(index, subjects, Asker.Reading.LATEST, rate, Duration.ofSeconds(warmSeconds));
         for (int i = 0; i < windows; i++) {
+            double coresForIngest = coresWhileIdle(cluster, scheduler);
             for (Asker.Reading reading : readings) {
                 long startNanos = System.nanoTime();
                 Duration cpuBefore = serverCpu(cluster);
@@ -181,7 +183,7 @@ public final class CoveredBench implements Callable<Integer> {
                         .putPOJO("write_ms", feed.writes().within(Window.since(startNanos)))
                         .put(
                                 "server_cpu_ms_each",
-                                (double) serverCpu(cluster).minus(cpuBefore).toMillis()
+                                (serverCpu(cluster).minus(cpuBefore).toMillis() - coresForIngest * 1000 * seconds)
                                         / figures.ms().count())
                         .put(
                                 "machine_load",
@@ -191,7 +193,13 @@ public final class CoveredBench implements Callable<Integer> {
         }
     }
 
-    /** It includes the server's share of ingest. */
+    /** The server's share of ingest, which is not counted against lookups. */
+    private static double coresWhileIdle(LocalCluster cluster, Scheduler scheduler) {
+        Duration before = serverCpu(cluster);
+        scheduler.sleep(IDLE);
+        return (double) serverCpu(cluster).minus(before).toMillis() / IDLE.toMillis();
+    }
+
     private static Duration serverCpu(LocalCluster cluster) {
         return ProcessHandle.of(cluster.servers().getFirst().pid())
                 .flatMap(process -> process.info().totalCpuDuration())
