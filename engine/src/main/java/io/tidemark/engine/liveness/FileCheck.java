@@ -116,14 +116,14 @@ public final class FileCheck {
         return folded.union(found());
     }
 
-    private void offerToDoubts(int position, byte[] bytes, int start, int end) {
+    void offerToDoubts(int position, byte[] bytes, int start, int end) {
         if (doubts.get(position) instanceof List<Doubt> ofRow) {
             KeyDigest key = KeyDigest.of(bytes, start, end);
             ofRow.stream().filter(doubt -> doubt.killer().equals(key)).forEach(doubt -> add(position, doubt.instant()));
         }
     }
 
-    private void offerToTail(int position, byte[] bytes, int start, int end) {
+    void offerToTail(int position, byte[] bytes, int start, int end) {
         // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
         WriteOrder after = settledThrough == file.addedAt() - 1
                 ? new WriteOrder(file.addedAt(), file.part(), position)

@@ -1,5 +1,9 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
+import java.util.function.IntUnaryOperator;
+
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyEncoder;
@@ -87,6 +91,18 @@ public final class Liveness {
                 .mapToLong(position -> Address.of(file.id(), position))
                 .toArray();
         return offerDoubted(check(List.of(file), addresses).getFirst());
+    }
+
+    /** As {@link FileCheck#offer} for rows of any files, each with its check, its position and its key. */
+    public void offer(List<FileCheck> checks, IntUnaryOperator positions, KeyBatch keys) {
+        boolean[] inTail = tail.keys().candidates(KeyHash.ofAll(keys));
+        int[] offsets = keys.offsets();
+        for (int i = 0; i < keys.count(); i++) {
+            checks.get(i).offerToDoubts(positions.applyAsInt(i), keys.bytes(), offsets[i], offsets[i + 1]);
+            if (inTail[i]) {
+                checks.get(i).offerToTail(positions.applyAsInt(i), keys.bytes(), offsets[i], offsets[i + 1]);
+            }
+        }
     }
 
     /** Confirms the tail's hits of several checks together, which takes fewer reads than one by one. */

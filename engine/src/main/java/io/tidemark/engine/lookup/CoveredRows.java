@@ -1,10 +1,11 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.format.key.KeyBuffer;
+
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
-import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.run.EntryDecoder;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
@@ -14,12 +15,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Turns entries into live rows with no read of a data file. An entry has the record key that the rule of liveness may ask for. */
 final class CoveredRows {
+    private static final Object[] NO_VALUES = {};
+
     private record Suspect(Entry entry, FileCheck check, int position) {}
 
     private final TableView view;
@@ -27,15 +28,14 @@ final class CoveredRows {
     /** Gives the wanted columns, and then the record key's. */
     private final EntryDecoder decoder;
 
-    private final @Nullable KeyEncoder recordKeys;
+    private final List<Column> keyColumns;
 
     CoveredRows(TableView view, IndexSpec index, List<Column> wanted) {
         this.view = view;
-        List<Column> keyColumns = view.state().schema().keyColumns();
+        this.keyColumns = view.state().schema().keyColumns();
         this.wantedColumns = wanted.size();
         this.decoder = new EntryDecoder(
                 index, Stream.concat(wanted.stream(), keyColumns.stream()).toList());
-        this.recordKeys = keyColumns.isEmpty() ? null : new KeyEncoder(keyColumns);
     }
 
     static boolean possible(IndexSpec index, Schema schema, List<Column> wanted) {
@@ -59,27 +59,46 @@ final class CoveredRows {
                 left.add(new Suspect(entry, check, position));
             }
         }
-        List<Row> rows = left.stream().map(this::decodeAndOffer).toList();
+        List<Object[]> values = decodeAndOffer(left);
         view.liveness().confirm(checks);
-        return IntStream.range(0, rows.size())
-                .filter(i -> !left.get(i).check().kills(left.get(i).position()))
-                .mapToObj(rows::get)
-                .toList();
+        List<Row> rows = new ArrayList<>(left.size());
+        for (int i = 0; i < left.size(); i++) {
+            Suspect row = left.get(i);
+            if (!row.check().kills(row.position())) {
+                rows.add(new Row(
+                        row.entry().address(),
+                        Arrays.copyOf(values.get(i), wantedColumns),
+                        row.entry().key()));
+            }
+        }
+        return rows;
     }
 
-    private Row decodeAndOffer(Suspect row) {
-        Object[] values = new Object[0];
-        if (recordKeys != null && row.check().needsKey(row.position())) {
-            values = decode(row);
-            byte[] key = recordKeys.encode(Arrays.copyOfRange(values, wantedColumns, values.length));
-            row.check().offer(row.position(), key, 0, key.length);
-        } else if (wantedColumns > 0) {
-            values = decode(row);
+    private List<Object[]> decodeAndOffer(List<Suspect> rows) {
+        List<Object[]> values = new ArrayList<>(rows.size());
+        List<Suspect> keyed = new ArrayList<>();
+        KeyBuffer keys = new KeyBuffer();
+        for (Suspect row : rows) {
+            boolean needsKey = row.check().needsKey(row.position());
+            Object[] decoded = needsKey || wantedColumns > 0 ? decode(row) : NO_VALUES;
+            values.add(decoded);
+            if (needsKey) {
+                keyed.add(row);
+                for (int column = 0; column < keyColumns.size(); column++) {
+                    keys.put(
+                            keyColumns.get(column).type(),
+                            decoded[wantedColumns + column],
+                            column == keyColumns.size() - 1);
+                }
+                keys.endKey();
+            }
         }
-        return new Row(
-                row.entry().address(),
-                Arrays.copyOf(values, wantedColumns),
-                row.entry().key());
+        view.liveness()
+                .offer(
+                        keyed.stream().map(Suspect::check).toList(),
+                        i -> keyed.get(i).position(),
+                        keys.batch());
+        return values;
     }
 
     private static long[] distinctFiles(long[] addresses) {

@@ -1,7 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import java.util.HashMap;
-
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.CoveringKeys;
@@ -13,6 +11,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -57,7 +56,10 @@ final class EntryFinder {
             List<KeyRange> ranges = window.clip(search.ranges());
             if (!ranges.isEmpty()) {
                 view.fanout().map(search.runs(), run -> search(run, ranges, new Collector(window, search.addresses())));
-                view.fanout().map(search.debt(), file -> scan(file, new KeyRanges(ranges), new Collector(window, search.addresses())));
+                view.fanout()
+                        .map(
+                                search.debt(),
+                                file -> scan(file, new KeyRanges(ranges), new Collector(window, search.addresses())));
             }
         }
         List<Entry> found = window.finish();

@@ -43,9 +43,7 @@ public final class KeyHash {
      * loop with no branch the misses overlap.
      */
     public static int[] passing(KeyBatch keys, LongPredicate filter) {
-        int[] offsets = keys.offsets();
-        long[] hashes = new long[keys.count()];
-        Arrays.setAll(hashes, i -> of(keys.bytes(), offsets[i], offsets[i + 1]));
+        long[] hashes = ofAll(keys);
         int[] passed = new int[hashes.length];
         int count = 0;
         for (int i = 0; i < hashes.length; i++) {
@@ -53,6 +51,13 @@ public final class KeyHash {
             count += filter.test(hashes[i]) ? 1 : 0;
         }
         return Arrays.copyOf(passed, count);
+    }
+
+    public static long[] ofAll(KeyBatch keys) {
+        int[] offsets = keys.offsets();
+        long[] hashes = new long[keys.count()];
+        Arrays.setAll(hashes, i -> of(keys.bytes(), offsets[i], offsets[i + 1]));
+        return hashes;
     }
 
     private static long fold(long value, long multiplier) {

@@ -34,6 +34,13 @@ public final class TailIndex {
         return filter == null || filter.mayContain(TailSegment.keptBits(hash));
     }
 
+    /** For each of many hashes, false if it has no write. */
+    public boolean[] candidates(long[] hashes) {
+        boolean[] marks = new boolean[hashes.length];
+        segments.forEach(segment -> segment.markCandidates(hashes, marks));
+        return marks;
+    }
+
     /** The earliest write with this hash that lies after one place and not after another. */
     public @Nullable TailEntry first(long hash, WriteOrder after, WriteOrder through) {
         for (TailSegment segment : segments) {

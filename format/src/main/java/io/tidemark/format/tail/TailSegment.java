@@ -19,6 +19,9 @@ final class TailSegment {
     private static final int ORDINAL_BITS = 22;
     static final int MAX_KEYS = 1 << ORDINAL_BITS;
 
+    /** A search with one hash for this many keys leaves a filter, at 2 bytes a key. A few such searches repay it. */
+    private static final int KEYS_PER_PROBE = 2048;
+
     private static final int KEPT_HASH_BITS = Long.SIZE - 1 - ORDINAL_BITS;
 
     /** Consecutive keys of one part. Only a part of over {@link #MAX_KEYS} keys has more than one. */
@@ -37,6 +40,7 @@ final class TailSegment {
     private final SortedEntries entries;
     private final WriteOrder first;
     private final WriteOrder last;
+    private volatile @Nullable HashFilter filter;
 
     private TailSegment(List<Span> spans, SortedEntries entries) {
         this.spans = List.copyOf(spans);
@@ -83,7 +87,7 @@ final class TailSegment {
     }
 
     long memoryBytes() {
-        return entries.memoryBytes();
+        return entries.memoryBytes() + (filter == null ? 0 : HashFilter.bytesFor(size()));
     }
 
     WriteOrder first() {
@@ -104,6 +108,23 @@ final class TailSegment {
         }
         int before = writesThrough(place);
         return before < size() ? write(prefix, entries.ceiling(prefix + before)) : null;
+    }
+
+    /** Marks at least those of the hashes that it has. In a short loop with no branch, the misses of the processor's caches overlap. */
+    void markCandidates(long[] hashes, boolean[] marks) {
+        HashFilter known = filter;
+        if (known == null && (hashes.length < 2 || hashes.length < size() / KEYS_PER_PROBE)) {
+            Arrays.fill(marks, true);
+            return;
+        }
+        if (known == null) {
+            known = newFilter(size());
+            forEachHash(Strides.UNBROKEN, known::add);
+            filter = known;
+        }
+        for (int i = 0; i < hashes.length; i++) {
+            marks[i] |= known.mayContain(keptBits(hashes[i]));
+        }
     }
 
     /** The latest write with this hash at or before the given place. */

@@ -161,7 +161,10 @@ public final class DeleteLogReader {
         }
         List<ByteBuffer> digests = open(doubted, keep);
         for (Doubt doubt : doubts) {
-            found.add(doubt.address(), doubt.instant(), DeleteLogFormat.digest(digests.get(doubt.section()), doubt.place()));
+            found.add(
+                    doubt.address(),
+                    doubt.instant(),
+                    DeleteLogFormat.digest(digests.get(doubt.section()), doubt.place()));
         }
         return found;
     }

@@ -11,6 +11,11 @@ final class EntryMutations {
                     "Take such an entry for live",
                     new Edit("CoveredRows", "row.check().needsKey(row.position())", "false")),
             new Mutation(
+                    "covered-tail-filter",
+                    "A key is searched for in the tail if any of its segments may have it",
+                    "Go by the last segment's filter",
+                    new Edit("TailSegment", "marks[i] |= known", "marks[i] = known")),
+            new Mutation(
                     "covered-last-write",
                     "The entry of a key's last write is looked for in the debt too",
                     "Look only in the runs",
