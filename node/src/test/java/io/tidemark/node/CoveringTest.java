@@ -116,6 +116,27 @@ class CoveringTest {
     }
 
     @Test
+    void pagesOfLongIncludedValuesHaveShortTokensAndMissNoRow() {
+        Api table = server.createTable("letters", "", "postcode string", "text string", "number int");
+        String text = "t".repeat(50_000);
+        table.write("postcode,text,number\nN1,%1$sb,2\nN1,%1$sa,1\nN1,%1$sb,2\nN1,u,3\n".formatted(text));
+        build(table, "postcode", "'columns': ['postcode'], 'include': ['text', 'number']");
+
+        List<String> numbers = new ArrayList<>();
+        String after = "";
+        do {
+            Api.Reply page =
+                    table.lookup("postcode", "{'equals': 'N1', 'columns': ['number'], 'limit': 1" + after + "}");
+            numbers.addAll(page.column("number"));
+            after = page.ok().has("next")
+                    ? ", 'after': '" + page.ok().get("next").asText() + "'"
+                    : "";
+            assertThat(after).hasSizeLessThan(100);
+        } while (!after.isEmpty());
+        assertThat(numbers).containsExactly("1", "2", "2", "3");
+    }
+
+    @Test
     void theDefaultIndexOnACompositeKeyGivesOneShipmentsEventsInOrder() {
         Api table = server.createTable(
                 "events", "'key': ['shipment', 'seq']", "shipment string", "seq long", "status string");

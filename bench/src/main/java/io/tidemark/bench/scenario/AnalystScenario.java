@@ -1,7 +1,5 @@
 package io.tidemark.bench.scenario;
 
-import java.util.stream.Stream;
-
 import io.tidemark.bench.measure.Latency;
 import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
@@ -9,6 +7,7 @@ import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.bench.traffic.Lookups;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Times commits and key lookups in idle windows, by turns with windows in which an analyst reads all that they can. */
 public record AnalystScenario(
@@ -23,7 +22,10 @@ public record AnalystScenario(
     record Figures(List<Result> reads) {}
 
     public Report run(Trial trial) {
-        List<IndexKind> indexes = Stream.concat(Stream.of(IndexKind.KEY), reads.stream().map(HeavyRead::index)).distinct().toList();
+        List<IndexKind> indexes = Stream.concat(
+                        Stream.of(IndexKind.KEY), reads.stream().map(HeavyRead::index))
+                .distinct()
+                .toList();
         trial.startTraffic();
         new IndexBuild(trial, indexes, 0).awaitReady();
         new LookupLoad(keysPerSecond, 0, false).warmUp(trial, warmUp);

@@ -1,12 +1,10 @@
 package io.tidemark.engine.liveness;
 
-import io.tidemark.format.key.KeyBatch;
-import io.tidemark.format.key.KeyHash;
-import java.util.function.IntUnaryOperator;
-
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.TailIndex;
@@ -20,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToLongFunction;
 
 /**

@@ -1,11 +1,10 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.format.key.KeyBuffer;
-
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.EntryDecoder;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;

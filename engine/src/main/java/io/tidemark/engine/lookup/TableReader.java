@@ -299,8 +299,8 @@ public final class TableReader {
         TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
         long after = place.lastAddress();
-        if (place.lastKey() instanceof byte[] key) {
-            return inIndexOrder(question, view, new Entry(key, after), limit, fetches, trace);
+        if (place.lastKey() != null) {
+            return inIndexOrder(question, view, place.lastEntry(view, index), limit, fetches, trace);
         }
         CandidateFinder finder = finder(view, question, trace);
         if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {

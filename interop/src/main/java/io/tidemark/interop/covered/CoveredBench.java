@@ -132,7 +132,14 @@ public final class CoveredBench implements Callable<Integer> {
         try {
             for (Kind kind : kinds) {
                 Index index = build(target.table(), kind);
-                time(index, kind, kind == Kind.KEY ? shipments::anyKey : shipments::anyPostcode, asker, feed, cluster, scheduler);
+                time(
+                        index,
+                        kind,
+                        kind == Kind.KEY ? shipments::anyKey : shipments::anyPostcode,
+                        asker,
+                        feed,
+                        cluster,
+                        scheduler);
                 index.drop();
                 target.table().clean(null);
             }
@@ -167,7 +174,8 @@ public final class CoveredBench implements Callable<Integer> {
             Function<RandomGenerator, Subject> subjects,
             Asker asker,
             Feed feed,
-            LocalCluster cluster, Scheduler scheduler) {
+            LocalCluster cluster,
+            Scheduler scheduler) {
         double rate = kind == Kind.KEY ? keyRate : postcodeRate;
         asker.run(index, subjects, Asker.Reading.LATEST, rate, Duration.ofSeconds(warmSeconds));
         for (int i = 0; i < windows; i++) {
