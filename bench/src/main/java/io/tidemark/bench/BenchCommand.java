@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             LookupCommand.class,
             SoakCommand.class,
             UpkeepCommand.class,
+            GrowthCommand.class,
             FullSizeCommand.class,
             HotKeyCommand.class,
             TailCommand.class,

@@ -28,15 +28,19 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
     abstract Function<Trial, Report> scenario();
 
-    @Override
-    public Integer call() {
+    /** A command may run its scenario more than once. */
+    Report report() {
         Workload workload = new Workload(table.shape(), traffic.traffic());
         Function<Trial, Report> scenario = scenario();
-        Report report;
         try (Rig rig = new Rig(rigOptions, new Console(command.commandLine().getErr()));
                 Trial trial = new Trial(rig, workload, traffic.settings())) {
-            report = scenario.apply(trial);
+            return scenario.apply(trial);
         }
+    }
+
+    @Override
+    public Integer call() {
+        Report report = report();
         command.commandLine().getOut().println(JsonLine.of(report));
         return report.summary().ok() ? 0 : 1;
     }

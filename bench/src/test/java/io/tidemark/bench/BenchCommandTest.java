@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -67,6 +68,19 @@ class BenchCommandTest {
         assertThat(report.at("/reads"))
                 .hasSize(4)
                 .allMatch(read -> read.at("/read_ms/count").asInt() > 0);
+    }
+
+    @Test
+    void growthComparesEachCostOnATenthOfTheRows() throws IOException {
+        JsonNode report = run("growth --warm-seconds 0 --seconds 2 --lookup-seconds 1 --keys-per-second 20 --counts 1"
+                + " --counted-rank 1 --dir " + dir + SMALL);
+
+        assertThat(report.at("/small/table/rows").asInt()).isEqualTo(20_000);
+        assertThat(report.at("/table/rows").asInt()).isEqualTo(200_000);
+        assertThat(List.of("/per_key/bytes", "/standing_per_key/requests", "/per_key/cpu", "/index_reads"))
+                .allMatch(ratio -> report.at(ratio).asDouble() > 0);
+        assertThat(report.at("/large/upkeep/share_of_puts").asDouble()).isStrictlyBetween(0.0, 1.0);
+        assertThat(report.at("/large/upkeep/jobs/MergeRange/requests").asInt()).isPositive();
     }
 
     private static JsonNode run(String arguments) throws IOException {

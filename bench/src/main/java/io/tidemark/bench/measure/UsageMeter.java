@@ -84,6 +84,13 @@ public final class UsageMeter {
         return jobs;
     }
 
+    /** As of the last {@link #read}: writes and listings. */
+    public long puts() {
+        return (long) Stream.of("put", "put_if_absent", "upload", "list")
+                .flatMapToDouble(kind -> growth(List.copyOf(last.keySet()), "/store/by_kind/" + kind + "/requests"))
+                .sum();
+    }
+
     private JobCosts.Cost cost(Process process, String cpuSeconds, String requests, String bytes) {
         List<Process> one = List.of(process);
         return new JobCosts.Cost(

@@ -39,6 +39,11 @@ public record UpkeepScenario(
     private static final List<IndexKind> INDEXES = List.of(IndexKind.KEY, IndexKind.POSTCODE);
     private static final List<String> JOBS_OF_SERVERS =
             List.of(UsageMeter.SERVERS, "FillDiskCache", "LoadDirectories", "MakeFilters");
+
+    /** Taking the digests of imported files, and counting duplicate keys. */
+    private static final List<String> ONE_OFF_JOBS = List.of("ExamineFiles", "TakeSurvey");
+
+    private static final JobCosts.Cost NO_COST = new JobCosts.Cost(0, 0, 0);
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** Of servers and workers together: commits, settling, merging, compaction and cleanup. Writers' uploads are extra. */
@@ -54,10 +59,16 @@ public record UpkeepScenario(
 
     record Asked(List<LookupLoad.Result> lookups, PerLookup perLookup, Map<String, JobCosts.Cost> jobs) {}
 
+    /**
+     * @param standingPerKey less the jobs that an import or a build causes once
+     * @param shareOfPuts of the requests, those that S3 bills as it does a PUT
+     */
     record Upkeep(
             double seconds,
             long keys,
             PerKey perKey,
+            PerKey standingPerKey,
+            double shareOfPuts,
             double meanUnsettledKeys,
             long mostUnsettledKeys,
             CommitLatency commitMs,
@@ -120,12 +131,12 @@ public record UpkeepScenario(
         List<LookupLoad.Result> results = load.run(trial, () -> trial.idle(lookupTime));
         meter.read();
         Map<String, JobCosts.Cost> jobs = meter.byJob();
-        JobCosts.Cost none = new JobCosts.Cost(0, 0, 0);
+
         JobCosts.Cost spent = JOBS_OF_SERVERS.stream()
-                .map(job -> jobs.getOrDefault(job, none))
-                .reduce(none, (sum, cost) -> sum.plus(cost, 1))
+                .map(job -> jobs.getOrDefault(job, NO_COST))
+                .reduce(NO_COST, (sum, cost) -> sum.plus(cost, 1))
                 .plus(
-                        standing.jobs().getOrDefault(UsageMeter.SERVERS, none),
+                        standing.jobs().getOrDefault(UsageMeter.SERVERS, NO_COST),
                         -Window.since(start).seconds() / standing.seconds());
         double count = Math.max(
                 1,
@@ -173,10 +184,16 @@ public record UpkeepScenario(
                             "  %-18s %,8.0f bytes %7.3f requests a thousand %6.2f µs",
                             job, share.bytes(), share.requestsPerThousand(), share.coreMicros());
         });
+        JobCosts.Cost standing = jobs.entrySet().stream()
+                .filter(job -> !ONE_OFF_JOBS.contains(job.getKey()))
+                .map(Map.Entry::getValue)
+                .reduce(NO_COST, (sum, cost) -> sum.plus(cost, 1));
         return new Upkeep(
                 window.seconds(),
                 keys,
                 perKey,
+                PerKey.of(standing, keys),
+                (double) meter.puts() / used.storeRequests(),
                 unsettled.getAverage(),
                 unsettled.getMax(),
                 CommitLatency.within(trial.ingest(), List.of(window)),

@@ -116,7 +116,8 @@ public final class TableReader {
             return false;
         }
         for (Index index : state.indexes().values()) {
-            if (index.ready()) {
+            // A value of a sorted index may be frequent, and so cost many blocks.
+            if (index.ready() && (index.spec().layout() == Layout.HASH || row % 8 == 0)) {
                 Object[] value = readers.parquet()
                         .fetch(file.source(), index.spec().columns(), new int[] {row})
                         .getFirst();

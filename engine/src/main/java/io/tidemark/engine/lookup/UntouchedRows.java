@@ -46,6 +46,7 @@ final class UntouchedRows {
     private static final int PROBES_PER_FETCH = 128;
 
     private static final int MOST_RUNS = 6;
+    private static final int SHARE_LEFT_AT_WORST = 4;
     private static final int PARALLEL_READS = 64;
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
@@ -101,7 +102,7 @@ final class UntouchedRows {
 
     /**
      * Begins to find which of the candidates are untouched at the view's instant. The supplier waits for that, and gives none if it
-     * fails. Null if it would cost too much, or leave over {@code mostLeft} candidates unexamined.
+     * fails. Null if it would cost too much. Up to {@code mostLeft} candidates are not worth probing a further run.
      */
     @Nullable
     Supplier<LongPredicate> among(TableView view, long[] candidates, long mostLeft) {
@@ -110,8 +111,8 @@ final class UntouchedRows {
         Collection<TailCommit> commits = state.tail().between(log.through(), view.instant());
         List<ProbedRun> runs = state.header().level() < FEATURE_LEVEL ? List.of() : choose(state, candidates, mostLeft);
         if (runs.isEmpty()
-                || runs.stream().mapToLong(run -> run.unprobedKeys(commits)).sum()
-                        > (long) PROBES_PER_FETCH * candidates.length) {
+                || runs.stream()
+                        .anyMatch(run -> run.unprobedKeys(commits) > (long) PROBES_PER_FETCH * candidates.length)) {
             return null;
         }
         List<CopyHolders.Holder> chosen = holders.find(state.paths());
@@ -156,10 +157,11 @@ final class UntouchedRows {
             }
             left -= covered;
             if (left <= mostLeft) {
-                return chosen;
+                break;
             }
         }
-        return List.of();
+        // The rest are in the newest files, where they share pages.
+        return left <= Math.max(mostLeft, candidates.length / SHARE_LEFT_AT_WORST) ? chosen : List.of();
     }
 
     private static List<Run> largestRuns(TableState state) {
