@@ -56,7 +56,7 @@ final class GenerateCommand implements Runnable {
             long start = System.nanoTime();
             int written = dataset.generate(shard, shards);
             double seconds = Window.since(start).seconds();
-            List<ObjectInfo> files = dataset.list();
+            List<ObjectInfo> files = dataset.list(shard, shards);
             long bytes = files.stream().mapToLong(ObjectInfo::size).sum();
             command.commandLine()
                     .getOut()

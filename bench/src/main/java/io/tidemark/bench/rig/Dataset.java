@@ -42,7 +42,7 @@ public final class Dataset {
 
     /** Writes every {@code shards}-th file that is not there yet, and returns how many that were. */
     public int generate(int shard, int shards) {
-        Set<String> present = list().stream().map(ObjectInfo::location).collect(Collectors.toSet());
+        Set<String> present = list(shard, shards).stream().map(ObjectInfo::location).collect(Collectors.toSet());
         TableShape shape = workload.shape();
         List<Integer> missing = IntStream.range(0, shape.files())
                 .filter(file -> file % shards == shard && !present.contains(key(file)))
@@ -58,8 +58,13 @@ public final class Dataset {
         return missing.size();
     }
 
-    public List<ObjectInfo> list() {
-        return scheduler.map(places, places.size(), place -> place.list(folder, Integer.MAX_VALUE)).stream()
+    /** The files in the places that the shard writes to. */
+    public List<ObjectInfo> list(int shard, int shards) {
+        List<ObjectStore> used = IntStream.range(0, places.size())
+                .mapToObj(turn -> place(shard + turn * shards))
+                .distinct()
+                .toList();
+        return scheduler.map(used, used.size(), place -> place.list(folder, Integer.MAX_VALUE)).stream()
                 .flatMap(List::stream)
                 .toList();
     }

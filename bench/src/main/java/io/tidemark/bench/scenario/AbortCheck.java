@@ -14,7 +14,7 @@ final class AbortCheck {
 
     static void run(Trial trial) {
         IndexKind kind = IndexKind.STATUS;
-        List<ObjectInfo> before = trial.dataset().list();
+        List<ObjectInfo> before = trial.dataset().list(0, 1);
         // One row a second keeps it building.
         new IndexBuild(trial, List.of(kind), 1);
         requireNotReady(trial, kind);
@@ -25,7 +25,7 @@ final class AbortCheck {
         }
         requireNotReady(trial, kind);
         trial.post("/clean");
-        if (!trial.dataset().list().equals(before)) {
+        if (!trial.dataset().list(0, 1).equals(before)) {
             trial.judge().fault("An aborted build changed the data files");
         }
         trial.table().index(kind.indexName()).drop();
