@@ -1,5 +1,7 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.timeline.log.Outcome;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
@@ -54,10 +56,15 @@ public record Commit(
 
     @Override
     public long run(Leadership leader) {
-        return leader.writes().committing(parts.size(), () -> commit(leader));
+        return run(leader, () -> {});
     }
 
-    private long commit(Leadership leader) {
+    /** @param ifRecorded runs if this very call makes the commit, and no earlier one has */
+    long run(Leadership leader, Runnable ifRecorded) {
+        return leader.writes().committing(parts.size(), () -> commit(leader, ifRecorded));
+    }
+
+    private long commit(Leadership leader, Runnable ifRecorded) {
         Term term = leader.term();
         Following.refuseWrite(term.state());
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
@@ -85,7 +92,11 @@ public record Commit(
             return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
         }
         try {
-            return term.record(committed).instant();
+            Outcome outcome = term.record(committed);
+            if (outcome.recorded()) {
+                ifRecorded.run();
+            }
+            return outcome.instant();
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXPIRED) {
                 throw e;

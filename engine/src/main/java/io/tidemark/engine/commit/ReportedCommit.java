@@ -1,5 +1,7 @@
 package io.tidemark.engine.commit;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Leadership;
@@ -21,8 +23,9 @@ public record ReportedCommit(Commit commit) implements Command {
 
     @Override
     public long run(Leadership leader) {
-        long instant = commit.run(leader);
-        return wentIn(leader, instant) ? instant : -instant;
+        AtomicBoolean recorded = new AtomicBoolean();
+ long instant = commit.run(leader, () -> recorded.set(true));
+ return recorded.get() || wentIn(leader, instant) ? instant : -instant;
     }
 
     @Override

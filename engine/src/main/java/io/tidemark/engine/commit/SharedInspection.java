@@ -55,10 +55,13 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
         List<CompletableFuture<Result>> tasks = groups.stream()
                 .map(some -> board.submit(tableId, new ReadFooters(schema, some), group, null))
                 .toList();
-        try {
-            List<List<ParquetSource>> found = new ArrayList<>();
+        // Each is decoded as it comes, and not all by this thread at the end.
+        List<CompletableFuture<List<ParquetSource>>> results = tasks.stream()
+                .map(task -> task.thenApply(SharedInspection::sourcesIn))
+                .toList();
+        try { List<List<ParquetSource>> found = new ArrayList<>();
             for (int last = groups.size() - 1; last >= 0; last--) {
-                List<ParquetSource> sources = withdrawOrTake(tasks.get(last));
+                List<ParquetSource> sources = tasks.get(last).cancel(false) ? List.of() : node.scheduler().await(results.get(last));
                 found.add(sources.isEmpty() ? here.apply(groups.get(last)) : sources);
             }
             return found.reversed().stream().flatMap(List::stream).toList();
@@ -67,9 +70,7 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
         }
     }
 
-    private static List<ParquetSource> withdrawOrTake(CompletableFuture<Result> task) {
-        return task.cancel(false) || task.resultNow().failure() != null
-                ? List.of()
-                : task.resultNow().get(ReadFooters.Found.class).sources();
+    private static List<ParquetSource> sourcesIn(Result result) {
+        return result.failure() != null ? List.of() : result.get(ReadFooters.Found.class).sources();
     }
 }
