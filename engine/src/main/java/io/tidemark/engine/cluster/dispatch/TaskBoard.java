@@ -163,9 +163,10 @@ public final class TaskBoard {
             long now = scheduler.nanoTime();
             Failure failure = result.failure();
             if (failure == null) {
-                seat.standing.didTask();
+                seat.standing.didTask(now);
                 ticket.group.doneBy.add(seat.worker);
                 ticket.attempts.blame(seat, now);
+ ticket.succeeded = true;
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
@@ -210,6 +211,9 @@ public final class TaskBoard {
             }
             for (WorkerState.Lease lease : seat.leases.values()) {
                 Ticket ticket = lease.ticket();
+                if (ticket.succeeded) {
+                    seat.standing.outrun(lease.startNanos(), now);
+                }
                 if (ticket.running < MAX_COPIES
                         && !ticket.queued
                         && !ticket.bound

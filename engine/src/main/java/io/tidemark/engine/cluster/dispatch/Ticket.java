@@ -19,6 +19,7 @@ final class Ticket {
 
     final Attempts attempts = new Attempts();
     boolean queued;
+    boolean succeeded;
 
     Ticket(String table, TaskGroup group, Task<?> task, boolean bound) {
         this.table = table;

@@ -48,6 +48,24 @@ class TaskBoardTest {
     }
 
     @Test
+    void aWorkerThatHangsIsSetAsideOnceAnotherHasDoneItsTask() {
+        Set<Long> running = oneTaskOn("hung");
+        List<Message.Assignment> copy = List.of();
+        for (int second = 0; second < 100 && copy.isEmpty(); second++) {
+            board.poll(new Message.Poll("hung", sequence++, 10, running, null));
+            pass(Duration.ofSeconds(1));
+            copy = poll("other");
+        }
+        assertThat(board.setAside()).isEmpty();
+
+        finish("other", copy);
+        pass(Duration.ofSeconds(1));
+
+        assertThat(board.workers()).containsExactly("other");
+        assertThat(board.setAside()).containsOnlyKeys("hung");
+    }
+
+    @Test
     void aSilentWorkersTaskGoesToAnother() {
         CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
         assertThat(poll("lost")).hasSize(1);
