@@ -32,7 +32,10 @@ a folder that only the other's odd worker sees. The same rule then gives all wor
 ## What is left
 
 A worker that is alone is believed by jobs other than builds when it says that a file is corrupt or changed. They leave the file
-for later, and a requested compaction reports the worker's error. A worker that hangs is outrun by copies of its tasks, and is not set aside.
+for later, and a requested compaction reports the worker's error.
+
+A worker that hangs is outrun by copies of its tasks. It is set aside once another has done one of them and it has itself finished nothing for a minute. One stuck task alone
+would have sidelined a sound worker for good. A task that is bound to one worker has no copies, so hanging on that alone is not noticed.
 
 ## In the simulation
 

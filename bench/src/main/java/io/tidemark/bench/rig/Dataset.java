@@ -42,7 +42,8 @@ public final class Dataset {
 
     /** Writes every {@code shards}-th file that is not there yet, and returns how many that were. */
     public int generate(int shard, int shards) {
-        Set<String> present = list(shard, shards).stream().map(ObjectInfo::location).collect(Collectors.toSet());
+        Set<String> present =
+                list(shard, shards).stream().map(ObjectInfo::location).collect(Collectors.toSet());
         TableShape shape = workload.shape();
         List<Integer> missing = IntStream.range(0, shape.files())
                 .filter(file -> file % shards == shard && !present.contains(key(file)))

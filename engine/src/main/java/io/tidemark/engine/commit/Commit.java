@@ -1,7 +1,5 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.timeline.log.Outcome;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
@@ -9,6 +7,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;

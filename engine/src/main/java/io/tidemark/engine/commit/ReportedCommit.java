@@ -1,7 +1,5 @@
 package io.tidemark.engine.commit;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Leadership;
@@ -10,6 +8,7 @@ import io.tidemark.format.part.PartToken;
 import io.tidemark.timeline.state.Ledger;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A commit whose caller also hears whether its own contents went in. Only the sequencer can tell with no wait. */
 public record ReportedCommit(Commit commit) implements Command {
@@ -24,8 +23,8 @@ public record ReportedCommit(Commit commit) implements Command {
     @Override
     public long run(Leadership leader) {
         AtomicBoolean recorded = new AtomicBoolean();
- long instant = commit.run(leader, () -> recorded.set(true));
- return recorded.get() || wentIn(leader, instant) ? instant : -instant;
+        long instant = commit.run(leader, () -> recorded.set(true));
+        return recorded.get() || wentIn(leader, instant) ? instant : -instant;
     }
 
     @Override

@@ -59,9 +59,12 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
         List<CompletableFuture<List<ParquetSource>>> results = tasks.stream()
                 .map(task -> task.thenApply(SharedInspection::sourcesIn))
                 .toList();
-        try { List<List<ParquetSource>> found = new ArrayList<>();
+        try {
+            List<List<ParquetSource>> found = new ArrayList<>();
             for (int last = groups.size() - 1; last >= 0; last--) {
-                List<ParquetSource> sources = tasks.get(last).cancel(false) ? List.of() : node.scheduler().await(results.get(last));
+                List<ParquetSource> sources = tasks.get(last).cancel(false)
+                        ? List.of()
+                        : node.scheduler().await(results.get(last));
                 found.add(sources.isEmpty() ? here.apply(groups.get(last)) : sources);
             }
             return found.reversed().stream().flatMap(List::stream).toList();
@@ -71,6 +74,8 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
     }
 
     private static List<ParquetSource> sourcesIn(Result result) {
-        return result.failure() != null ? List.of() : result.get(ReadFooters.Found.class).sources();
+        return result.failure() != null
+                ? List.of()
+                : result.get(ReadFooters.Found.class).sources();
     }
 }

@@ -166,7 +166,7 @@ public final class TaskBoard {
                 seat.standing.didTask(now);
                 ticket.group.doneBy.add(seat.worker);
                 ticket.attempts.blame(seat, now);
- ticket.succeeded = true;
+                ticket.succeeded = true;
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);

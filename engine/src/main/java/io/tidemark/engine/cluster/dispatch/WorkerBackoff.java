@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.core.ErrorCode;
-
 import io.tidemark.engine.cluster.rpc.Failure;
 import java.time.Duration;
 import java.util.Optional;
