@@ -250,8 +250,8 @@ final class HostedTable implements TableSource {
                 && host.lifetime().alive()
                 && outage(startNanos).isEmpty();
         for (int tries = 1; ; tries++) {
-            try {
-                return attempt(copies.next(), inTime);
+CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
+try { return attempt(copies.next(), inTime);
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(startNanos)
@@ -260,7 +260,8 @@ final class HostedTable implements TableSource {
                             .orElse(e);
                 }
             }
-            scheduler.sleep(RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
+            // The first command of a sleeping table waits only for the fence.
+scheduler.awaitDone(ownTerm, RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
         }
     }
 

@@ -44,7 +44,8 @@ final class TakeoverPolicy {
     private final Host host;
     private final Timeline timeline;
     private volatile @Nullable Leadership leadership;
-    private volatile long ownEpoch = -1;
+    private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
+private volatile long ownEpoch = -1;
     private long watchedEpoch = -1;
     private long heardNanos;
     private volatile long repliedNanos;
@@ -64,7 +65,10 @@ final class TakeoverPolicy {
                 .filter(own -> own.term().lifetime().alive());
     }
 
-    /** The reply to a ping. A sequencer that cannot write is as good as none. */
+    /** Completes when this server next becomes the sequencer. */
+CompletableFuture<Boolean> nextTerm() { return nextTerm; }
+
+/** The reply to a ping. A sequencer that cannot write is as good as none. */
     long vouch() {
         return leadership()
                 .map(own -> own.term().sequencer())
@@ -192,8 +196,9 @@ final class TakeoverPolicy {
                 host.hashes(),
                 host.entries());
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
-        if (!host.lifetime().alive()) {
-            resign();
-        }
+        if (!host.lifetime().alive()) { resign(); }
+CompletableFuture<Boolean> begun = nextTerm;
+nextTerm = new CompletableFuture<>();
+begun.complete(true);
     }
 }
