@@ -2,6 +2,7 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
@@ -23,10 +24,11 @@ import java.util.TreeMap;
 /**
  * Reads the directories of some pieces once, and writes one object that has, for each key range, its {@link Clipping}s of them.
  *
- * <pre>object = Envelope("TMCL", 1) of smile(ForRange), for each range</pre>
+ * <pre>object = Envelope("TMCG", 1) of smile(ForRange), for each range</pre>
  *
  * @param keepers the URL of a worker for each piece, by its location, where one is known
  * @param ranges the numbers of those that are wanted
+ * @param ownMagic every worker can read that magic word. Otherwise it is "TMCL", which also marks a store's claim.
  */
 public record ClipPieces(
         Layout layout,
@@ -34,9 +36,13 @@ public record ClipPieces(
         Map<String, String> keepers,
         List<Cut> cuts,
         List<Integer> ranges,
-        Output output)
+        Output output,
+        @Since(ClipPieces.LEVEL_OF_OWN_MAGIC) boolean ownMagic)
         implements Task<ClipPieces.Written> {
-    private static final Envelope ENVELOPE = new Envelope("TMCL", 1);
+    static final int LEVEL_OF_OWN_MAGIC = 2;
+
+    private static final Envelope ENVELOPE = new Envelope("TMCG", 1);
+    private static final Envelope OLD_ENVELOPE = new Envelope("TMCL", 1);
 
     record ForRange(List<Clipping> clippings, Map<String, String> keepers) {}
 
@@ -44,7 +50,7 @@ public record ClipPieces(
     record Part(Slice slice, int checksum) {
         ForRange read(ObjectStore store) {
             byte[] sealed = store.read(slice);
-            ByteBuffer body = ENVELOPE.open(sealed, slice.location());
+            ByteBuffer body = (OLD_ENVELOPE.begins(sealed) ? OLD_ENVELOPE : ENVELOPE).open(sealed, slice.location());
             if (checksumOf(sealed) != checksum) {
                 throw new DamagedObjectException(
                         slice.location(), "it holds other clippings than those that were written");
@@ -74,8 +80,9 @@ public record ClipPieces(
             for (int place = 0; place < ranges.size(); place++) {
                 node.scheduler().giveWay();
                 int range = ranges.get(place);
-                byte[] sealed = ENVELOPE.seal(
-                        Smile.write(forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
+                byte[] sealed = (ownMagic ? ENVELOPE : OLD_ENVELOPE)
+                        .seal(Smile.write(
+                                forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
                 upload.write(sealed, 0, sealed.length);
                 end += sealed.length;
                 written.ends()[place] = end;

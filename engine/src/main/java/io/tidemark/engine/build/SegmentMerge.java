@@ -123,7 +123,14 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         List<CompletableFuture<ClipPieces.Written>> running =
                 Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
                         .map(some -> job.run(
-                                new ClipPieces(index.layout(), some, keepers.of(some), cuts, wanted, job.output()),
+                                new ClipPieces(
+                                        index.layout(),
+                                        some,
+                                        keepers.of(some),
+                                        cuts,
+                                        wanted,
+                                        job.output(),
+                                        job.snapshot().header().level() >= ClipPieces.LEVEL_OF_OWN_MAGIC),
                                 clipping))
                         .toList();
         term.board().seal(clipping);

@@ -136,8 +136,9 @@ class PieceExchangeTest {
                         .containsExactly(0));
     }
 
-    @Test
-    void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory(boolean ownMagic) {
         List<Run> pieces = new ArrayList<>();
         Map<String, String> keepers = new HashMap<>();
         for (int i = 0; i < 5; i++) {
@@ -149,7 +150,7 @@ class PieceExchangeTest {
         }
         List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
         ClipPieces.Written clipped = new ClipPieces(
-                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT)
+                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT, ownMagic)
                 .run(keeper);
         NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 

@@ -250,8 +250,9 @@ final class HostedTable implements TableSource {
                 && host.lifetime().alive()
                 && outage(startNanos).isEmpty();
         for (int tries = 1; ; tries++) {
-CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
-try { return attempt(copies.next(), inTime);
+            CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
+            try {
+                return attempt(copies.next(), inTime);
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(startNanos)
@@ -261,7 +262,7 @@ try { return attempt(copies.next(), inTime);
                 }
             }
             // The first command of a sleeping table waits only for the fence.
-scheduler.awaitDone(ownTerm, RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
+            scheduler.awaitDone(ownTerm, RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
         }
     }
 

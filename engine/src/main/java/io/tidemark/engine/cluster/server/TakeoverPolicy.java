@@ -45,7 +45,7 @@ final class TakeoverPolicy {
     private final Timeline timeline;
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
-private volatile long ownEpoch = -1;
+    private volatile long ownEpoch = -1;
     private long watchedEpoch = -1;
     private long heardNanos;
     private volatile long repliedNanos;
@@ -66,9 +66,11 @@ private volatile long ownEpoch = -1;
     }
 
     /** Completes when this server next becomes the sequencer. */
-CompletableFuture<Boolean> nextTerm() { return nextTerm; }
+    CompletableFuture<Boolean> nextTerm() {
+        return nextTerm;
+    }
 
-/** The reply to a ping. A sequencer that cannot write is as good as none. */
+    /** The reply to a ping. A sequencer that cannot write is as good as none. */
     long vouch() {
         return leadership()
                 .map(own -> own.term().sequencer())
@@ -196,9 +198,11 @@ CompletableFuture<Boolean> nextTerm() { return nextTerm; }
                 host.hashes(),
                 host.entries());
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
-        if (!host.lifetime().alive()) { resign(); }
-CompletableFuture<Boolean> begun = nextTerm;
-nextTerm = new CompletableFuture<>();
-begun.complete(true);
+        if (!host.lifetime().alive()) {
+            resign();
+        }
+        CompletableFuture<Boolean> begun = nextTerm;
+        nextTerm = new CompletableFuture<>();
+        begun.complete(true);
     }
 }
