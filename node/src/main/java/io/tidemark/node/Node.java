@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,7 @@ public final class Node implements AutoCloseable {
 
     private final List<Route> routes = new ArrayList<>();
     private String url = "";
-    private boolean needsServerWarmUp;
+    private BooleanSupplier needsServerWarmUp = () -> false;
     private Runnable handOver = () -> {};
 
     private Node() {}
@@ -85,7 +86,7 @@ public final class Node implements AutoCloseable {
 
     /** Where a table has an index, its commits warm up that code, and a restarted server has no CPU to spare. */
     boolean needsServerWarmUp() {
-        return needsServerWarmUp;
+        return needsServerWarmUp.getAsBoolean();
     }
 
     List<Route> routes() {
@@ -182,7 +183,7 @@ public final class Node implements AutoCloseable {
             onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;
-            needsServerWarmUp = server.knownTables().stream()
+            needsServerWarmUp = () -> server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {

@@ -52,7 +52,7 @@ public final class NodeCommand implements Callable<Integer> {
             }
             node = Node.start(options, LowPriority::forThisThread);
             if (node.needsServerWarmUp()) {
-                Thread.ofPlatform().name("warm-up").daemon().start(ServerWarmUp::run);
+                Thread.ofPlatform().name("warm-up").daemon().start(() -> ServerWarmUp.run(node::needsServerWarmUp));
             }
         } catch (TidemarkException e) {
             LoggerFactory.getLogger(Node.class).error("{}", e.getMessage());

@@ -25,6 +25,8 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Takes a made-up table in memory through commits, builds and upkeep. Otherwise a server first loads that code, and
@@ -34,7 +36,9 @@ final class ServerWarmUp {
     /** It shows in the log. */
     private static final String TABLE = "warm-up-in-memory";
 
-    private static final int ROWS_PER_PART = 2_000;
+    /** Too few for the compiler to spend its time on code that only workers run. */
+    private static final int ROWS_PER_PART = 50;
+
     private static final int PARTS_BEFORE_PLAN = 4;
     /** Enough for a merge. */
     private static final int PARTS_AFTER_PLAN = 10;
@@ -42,7 +46,7 @@ final class ServerWarmUp {
     private static final int CACHE_BYTES = 8 << 20;
     private static final Duration POLL_PAUSE = Duration.ofMillis(100);
     /** So that a build has pieces to merge. */
-    private static final Settings SMALL_TASKS = Settings.DEFAULT.with(Map.of("task_rows", "2000"));
+    private static final Settings SMALL_TASKS = Settings.DEFAULT.with(Map.of("task_rows", Integer.toString(ROWS_PER_PART)));
 
     private final MadeUpRows rows = new MadeUpRows();
     private final NodeContext node;
@@ -59,14 +63,18 @@ final class ServerWarmUp {
         server = new Server(node, "http://localhost", new ImportPolicy(List.of(), List.of()));
     }
 
-    /** Returns the table as it ends. */
-    static TableState run() {
+    /**
+     * Returns the table as it ends.
+     *
+     * @param needed is asked between the steps, since a real build that has begun has better use for the cores
+     */
+    static TableState run(BooleanSupplier needed) {
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            return new ServerWarmUp(scheduler).rehearse();
+            return new ServerWarmUp(scheduler).rehearse(needed);
         }
     }
 
-    private TableState rehearse() {
+    private TableState rehearse(BooleanSupplier needed) {
         try (server;
                 Worker worker = new Worker(node, "warm-up", 1)) {
             server.start();
@@ -74,19 +82,30 @@ final class ServerWarmUp {
             TableSpec withoutIndexes = server.createTable(
                             new TableDefinition(TABLE, MadeUpRows.SCHEMA, Retention.DEFAULT))
                     .spec();
-            commit(withoutIndexes, PARTS_BEFORE_PLAN);
-            for (Column column : MadeUpRows.SCHEMA.columns()) {
-                String name = column.name();
-                server.execute(TABLE, new CreateIndex(new IndexPlanned(name, name, List.of(name), null, 0)));
-            }
-            commit(withoutIndexes, 1);
-            commit(server.table(TABLE).spec(), PARTS_AFTER_PLAN);
-            while (server.table(TABLE).indexes().values().stream().anyMatch(Index::building)) {
-                node.scheduler().sleep(POLL_PAUSE);
-            }
-            server.execute(TABLE, new Compact(false));
-            server.execute(TABLE, new Clean(0L, false));
+            Stream.<Runnable>of(
+                            () -> commit(withoutIndexes, PARTS_BEFORE_PLAN),
+                            this::planIndexes,
+                            () -> commit(withoutIndexes, 1),
+                            () -> commit(server.table(TABLE).spec(), PARTS_AFTER_PLAN),
+                            this::awaitIndexes,
+                            () -> server.execute(TABLE, new Compact(false)),
+                            () -> server.execute(TABLE, new Clean(0L, false)))
+                    .takeWhile(_ -> needed.getAsBoolean())
+                    .forEach(Runnable::run);
             return server.table(TABLE);
+        }
+    }
+
+    private void planIndexes() {
+        for (Column column : MadeUpRows.SCHEMA.columns()) {
+            String name = column.name();
+            server.execute(TABLE, new CreateIndex(new IndexPlanned(name, name, List.of(name), null, 0)));
+        }
+    }
+
+    private void awaitIndexes() {
+        while (server.table(TABLE).indexes().values().stream().anyMatch(Index::building)) {
+            node.scheduler().sleep(POLL_PAUSE);
         }
     }
 

@@ -1,5 +1,18 @@
 package io.tidemark.node;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.build.IndexFiles;
+import io.tidemark.engine.build.IndexRows;
+import io.tidemark.engine.build.MergeRange;
+import io.tidemark.engine.build.Shards;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.log.Smile;
+
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -30,18 +43,22 @@ final class WarmUp {
     private static final int ROWS_PER_FILE = 40_000;
     private static final int RANGES = 2;
     private static final int CACHE_BYTES = 8 << 20;
+    private static final Output OUTPUT = new Output("runs/");
 
     private final MemoryStore store = new MemoryStore();
     private final MadeUpRows rows = new MadeUpRows();
-    private final SystemScheduler scheduler;
-    private final ReadCache cache;
-    private final RunWriter writer;
+    private final NodeContext node;
 
     private WarmUp(SystemScheduler scheduler) {
-        this.scheduler = scheduler;
-        this.cache = new ReadCache(scheduler, CACHE_BYTES);
-        this.writer = new RunWriter(
-                store, scheduler, new ParquetFiles(store, scheduler, cache), PieceSpace.inHeap(CACHE_BYTES));
+        node = new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, CACHE_BYTES),
+                (url, _, _) -> {
+                    throw new IllegalStateException("A warm-up calls no other node, but called " + url);
+                },
+                new SimpleMeterRegistry(),
+                Settings.DEFAULT);
     }
 
     /** Returns how many entries it merged. */
@@ -81,10 +98,11 @@ final class WarmUp {
     }
 
     private long build(IndexSpec index, List<ParquetSource> files) {
-        List<Run> pieces = List.of(piece(index, files), piece(index, files.subList(0, 1)));
-        RunMerger merger = new RunMerger(writer.keptPieces(), Prefetch.NONE, scheduler, cache);
+        List<Run> pieces = List.of(
+                piece(files, new IndexFiles(index, files, IndexFiles.Purpose.PIECE, OUTPUT)),
+                piece(files.subList(0, 1), new IndexRows(index, files.getFirst(), 0, ROWS_PER_FILE, OUTPUT)));
         long entries = MergePlan.ranges(pieces, MergePlan.cuts(index.layout(), pieces, RANGES)).stream()
-                .flatMap(range -> merger.merge(index.layout(), range, this::newLocation).stream())
+                .flatMap(range -> perform(new MergeRange(index.layout(), range, List.of(), List.of(), OUTPUT)).stream())
                 .mapToLong(Shard::entries)
                 .sum();
         store.delete(store.list("runs/", Integer.MAX_VALUE).stream()
@@ -93,14 +111,17 @@ final class WarmUp {
         return entries;
     }
 
-    private Run piece(IndexSpec index, List<ParquetSource> files) {
+    private Run piece(List<ParquetSource> files, Task<Shards> sort) {
         return new Run(
                 new long[files.size()],
                 files.stream().mapToInt(ParquetSource::rows).toArray(),
-                writer.index(index, files, RunUse.PIECE, this::newLocation));
+                perform(sort));
     }
 
-    private String newLocation() {
-        return "runs/" + scheduler.uniqueName();
+    /** By way of their encoding, since working that out would hold up the first tasks of each kind. */
+    private List<Shard> perform(Task<Shards> task) {
+        Task<?> received = Smile.read(Smile.write(task), Task.class);
+        byte[] report = Smile.write(new Message.Report("warm-up", 0, Result.of(() -> received.run(node))));
+        return Smile.read(report, Message.Report.class).result().get(Shards.class).list();
     }
 }
