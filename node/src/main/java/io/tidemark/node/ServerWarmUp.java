@@ -46,7 +46,8 @@ final class ServerWarmUp {
     private static final int CACHE_BYTES = 8 << 20;
     private static final Duration POLL_PAUSE = Duration.ofMillis(100);
     /** So that a build has pieces to merge. */
-    private static final Settings SMALL_TASKS = Settings.DEFAULT.with(Map.of("task_rows", Integer.toString(ROWS_PER_PART)));
+    private static final Settings SMALL_TASKS =
+            Settings.DEFAULT.with(Map.of("task_rows", Integer.toString(ROWS_PER_PART)));
 
     private final MadeUpRows rows = new MadeUpRows();
     private final NodeContext node;

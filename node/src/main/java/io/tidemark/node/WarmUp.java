@@ -1,6 +1,8 @@
 package io.tidemark.node;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.build.IndexFiles;
@@ -11,25 +13,17 @@ import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
-import io.tidemark.timeline.log.Smile;
-
-import io.tidemark.core.ReadCache;
-import io.tidemark.core.SystemScheduler;
-import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
-import io.tidemark.format.run.PieceSpace;
-import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.Run;
-import io.tidemark.format.run.RunMerger;
-import io.tidemark.format.run.RunUse;
-import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Upload;
+import io.tidemark.timeline.log.Smile;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -64,6 +58,7 @@ final class WarmUp {
     /** Returns how many entries it merged. */
     static long run() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
+            Codecs.loadSnappy();
             WarmUp warmUp = new WarmUp(scheduler);
             List<ParquetSource> files =
                     IntStream.range(0, FILES).mapToObj(warmUp::writeFile).toList();
@@ -122,6 +117,9 @@ final class WarmUp {
     private List<Shard> perform(Task<Shards> task) {
         Task<?> received = Smile.read(Smile.write(task), Task.class);
         byte[] report = Smile.write(new Message.Report("warm-up", 0, Result.of(() -> received.run(node))));
-        return Smile.read(report, Message.Report.class).result().get(Shards.class).list();
+        return Smile.read(report, Message.Report.class)
+                .result()
+                .get(Shards.class)
+                .list();
     }
 }

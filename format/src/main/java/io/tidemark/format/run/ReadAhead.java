@@ -4,6 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.store.Distance;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 /** Fetches the key columns of the next files while the present one is decoded, within a budget of memory. */
 final class ReadAhead {
     private static final long BUDGET_BYTES = 32 << 20;
+    /** Where reads are quick, more would only cost fresh memory, and leave the cache before its turn. */
+    private static final long NEAR_BUDGET_BYTES = 8 << 20;
+
     private static final int MAX_BATCHES = 16;
     private static final long BATCH_BYTES = BUDGET_BYTES / MAX_BATCHES;
     // A column's size is not known until its footer is read, so the last file's stands for it, with a margin.
@@ -27,6 +31,7 @@ final class ReadAhead {
     private final IndexSpec index;
     private final List<ParquetSource> files;
     private final int mostFilesInBatch;
+    private final long budgetBytes;
     private final Deque<Batch> ahead = new ArrayDeque<>();
     private Iterator<KeyScan> opened = Collections.emptyIterator();
     private long aheadBytes;
@@ -37,11 +42,13 @@ final class ReadAhead {
     /** Consecutive files that one thread opens. */
     private record Batch(CompletableFuture<List<KeyScan>> scans, long allowance) {}
 
-    ReadAhead(Scheduler scheduler, ParquetFiles parquet, IndexSpec index, List<ParquetSource> files) {
+    ReadAhead(
+            Scheduler scheduler, Distance distance, ParquetFiles parquet, IndexSpec index, List<ParquetSource> files) {
         this.scheduler = scheduler;
         this.parquet = parquet;
         this.index = index;
         this.files = files;
+        this.budgetBytes = distance.near() ? NEAR_BUDGET_BYTES : BUDGET_BYTES;
         this.mostFilesInBatch = Math.max(1, files.size() / MAX_BATCHES);
     }
 
@@ -77,7 +84,7 @@ final class ReadAhead {
             long allowance = batch.stream()
                     .mapToLong(file -> allowance(file, bytesPerRow))
                     .sum();
-            if (aheadBytes + allowance > BUDGET_BYTES) {
+            if (aheadBytes + allowance > budgetBytes) {
                 return;
             }
             aheadBytes += allowance;
@@ -105,8 +112,8 @@ final class ReadAhead {
         return index.entries(parquet.open(file)).preload(allowance(file, bytesPerRow));
     }
 
-    private static long allowance(ParquetSource file, double bytesPerRow) {
+    private long allowance(ParquetSource file, double bytesPerRow) {
         return Math.min(
-                BUDGET_BYTES, Math.min(file.size(), ALLOWED_BYTES_PER_FILE + (long) (bytesPerRow * file.rows())));
+                budgetBytes, Math.min(file.size(), ALLOWED_BYTES_PER_FILE + (long) (bytesPerRow * file.rows())));
     }
 }

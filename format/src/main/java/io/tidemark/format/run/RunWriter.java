@@ -42,7 +42,7 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        ReadAhead scans = new ReadAhead(scheduler, parquet, index, files);
+        ReadAhead scans = new ReadAhead(scheduler, store.distance(), parquet, index, files);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> scans.next().run(sink)))

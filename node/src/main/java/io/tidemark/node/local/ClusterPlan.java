@@ -109,6 +109,8 @@ final class ClusterPlan {
                 ? List.of(
                         "-XX:+UseParallelGC",
                         "-XX:ParallelGCThreads=" + share.cores(),
+                        // Otherwise the loading of classes causes full collections, one of them in the first build.
+                        "-XX:MetaspaceSize=128m",
                         "-Xms" + share.heapMib() / 2 + "m",
                         // Bulk buffers are reused, so a small nursery will do, and it touches less fresh memory.
                         "-Xmn" + Math.min(share.heapMib() / 4, NURSERY_MIB_PER_SLOT * share.slots()) + "m")

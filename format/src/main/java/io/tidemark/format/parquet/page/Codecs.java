@@ -28,6 +28,11 @@ public final class Codecs {
 
     private Codecs() {}
 
+    /** Otherwise the first page of that kind waits while its library is unpacked. */
+    public static void loadSnappy() {
+        Snappy.getNativeLibraryVersion();
+    }
+
     public static int zstdBound(int length) {
         return Math.toIntExact(Zstd.compressBound(length));
     }

@@ -14,6 +14,7 @@ public final class Window {
     private int offset;
     private int limit;
     private long position;
+    private boolean jumped;
     // The part of the array that later reads may overwrite.
     private int home;
     private int capacity;
@@ -57,7 +58,10 @@ public final class Window {
     ByteBuffer view(int length) {
         int held = limit - offset;
         if (held < length) {
-            int wanted = (int) Math.min(remaining(), Math.max(length, readBytes));
+            // What follows a page that was passed over may be passed over too, so where reads are cheap it is left
+            // unread.
+            int step = jumped && file.store().distance().near() ? Math.min(readBytes, LEAST_READ_BYTES) : readBytes;
+            int wanted = (int) Math.min(remaining(), Math.max(length, step));
             byte[] target = bytes;
             if (capacity < wanted) {
                 target = new byte[wanted];
@@ -75,6 +79,7 @@ public final class Window {
 
     /** Moves past bytes, and never reads those that are not visible yet. */
     void advance(int length) {
+        jumped = length > limit - offset;
         offset += Math.min(length, limit - offset);
         position += length;
     }
