@@ -41,7 +41,7 @@ final class CpuShare {
     CpuShare(Scheduler scheduler) {
         this(
                 scheduler,
-                () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
                 Runtime.getRuntime().availableProcessors());
     }
 

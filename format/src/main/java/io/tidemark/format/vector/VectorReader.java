@@ -7,14 +7,13 @@ import io.tidemark.store.JoinedReads;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Reads deletion vectors through the cache. */
 public final class VectorReader {
@@ -40,24 +39,30 @@ public final class VectorReader {
 
     /** Neighbours in a pack share a request. */
     public List<DeletionVector> readAll(List<Slice> slices, Scheduler scheduler) {
-        Map<String, List<Slice>> byPack = slices.stream()
-                .filter(slice -> !cached(slice))
-                .collect(Collectors.groupingBy(Slice::location, TreeMap::new, Collectors.toList()));
-        Map<Slice, ByteBuffer> fetched = new ConcurrentHashMap<>();
-        scheduler.map(List.copyOf(byPack.values()), PARALLEL_PACKS, wanted -> {
-            Iterator<ByteBuffer> bytes =
-                    JoinedReads.DISTANT.read(store, null, wanted, scheduler).iterator();
-            wanted.forEach(slice -> fetched.put(slice, bytes.next()));
-            return wanted;
+        DeletionVector[] vectors = new DeletionVector[slices.size()];
+        Map<String, List<Integer>> missingByPack = new TreeMap<>();
+        for (int i = 0; i < vectors.length; i++) {
+            DeletionVector cached = cache.ifPresent(new VectorKey(slices.get(i)));
+            if (cached == null) {
+                missingByPack
+                        .computeIfAbsent(slices.get(i).location(), pack -> new ArrayList<>())
+                        .add(i);
+            } else {
+                vectors[i] = cached;
+            }
+        }
+        scheduler.map(List.copyOf(missingByPack.values()), PARALLEL_PACKS, missing -> {
+            Iterator<ByteBuffer> fetched = JoinedReads.DISTANT
+                    .read(store, null, missing.stream().map(slices::get).toList(), scheduler)
+                    .iterator();
+            for (int i : missing) {
+                ByteBuffer bytes = fetched.next();
+                vectors[i] =
+                        read(slices.get(i), () -> Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()));
+            }
+            return missing;
         });
-        return slices.stream()
-                .map(slice -> {
-                    ByteBuffer bytes = fetched.get(slice);
-                    return bytes == null
-                            ? read(slice)
-                            : read(slice, () -> Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()));
-                })
-                .toList();
+        return Arrays.asList(vectors);
     }
 
     private DeletionVector read(Slice slice, Supplier<byte[]> bytes) {
