@@ -23,8 +23,12 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
     /** With two halves to a range, each slot gets two whole ranges and then a half. */
     private static final int HALF_RANGES_PER_SLOT = 5;
 
-    LargeSizes {
-        slots = Math.max(1, slots);
+    /** A request to another worker costs about as much as merging this share of a task's rows. */
+    private static final int REQUESTS_PER_TASK_ROWS = 128;
+
+    private static final int LEAST_SLOTS_PER_WORKER = 2;
+
+    LargeSizes { slots = Math.max(1, slots);
     }
 
     @Override
@@ -50,7 +54,10 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
 
     @Override
     public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
-        long halfRows = Math.clamp(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), taskRows, 4 * taskRows);
+        // Each range asks every worker that has a piece, so on very many workers some slots had better stay empty.
+        long worthAsking = Math.min(pieces.size(), slots / LEAST_SLOTS_PER_WORKER) * taskRows / REQUESTS_PER_TASK_ROWS;
+        long halfRows = Math.clamp(
+                Math.max(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), worthAsking), taskRows, 4 * taskRows);
         List<Cut> halves =
                 MergePlan.cuts(layout, pieces, (int) Math.min(MOST_PIECES, Math.ceilDiv(segmentRows, halfRows)));
         return IntStream.range(0, halves.size())
