@@ -28,7 +28,8 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
 
     private static final int LEAST_SLOTS_PER_WORKER = 2;
 
-    LargeSizes { slots = Math.max(1, slots);
+    LargeSizes {
+        slots = Math.max(1, slots);
     }
 
     @Override

@@ -1,12 +1,11 @@
 package io.tidemark.engine.build;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import java.util.Collections;
 import java.util.List;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 class BackfillSizesTest {
@@ -46,11 +45,14 @@ class BackfillSizesTest {
     void aLargeMergeOnVeryManyWorkersHasFewerRanges() {
         long rows = 3_000_000_000L;
         List<Run> pieces = Collections.nCopies(950, new Run(new long[0], new int[0], List.of()));
-        assertThat(new LargeSizes(TASK_ROWS, 120, 0).cuts(Layout.HASH, pieces, rows)).hasSizeGreaterThan(350);
-        assertThat(new LargeSizes(TASK_ROWS, 1920, 0).cuts(Layout.HASH, pieces, rows)).hasSizeBetween(150, 200);
+        assertThat(new LargeSizes(TASK_ROWS, 120, 0).cuts(Layout.HASH, pieces, rows))
+                .hasSizeGreaterThan(350);
+        assertThat(new LargeSizes(TASK_ROWS, 1920, 0).cuts(Layout.HASH, pieces, rows))
+                .hasSizeBetween(150, 200);
     }
 
-    @Test void manySlotsDoNotMakeAShuffleOfTinyReads() {
+    @Test
+    void manySlotsDoNotMakeAShuffleOfTinyReads() {
         long rows = 1_500_000_000;
         assertThat(new BackfillSizes(TASK_ROWS, 100, 0).pieceRows(rows, 1)).isEqualTo(rows / 256);
         assertThat(new BackfillSizes(TASK_ROWS, 100, 0).ranges(rows, 240)).isEqualTo(200);
