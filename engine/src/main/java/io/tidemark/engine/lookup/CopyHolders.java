@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The workers that have copies of a table's record-key index, as they themselves say. A wrong choice only costs time. */
@@ -57,29 +56,37 @@ final class CopyHolders {
         return known.holders();
     }
 
-    /** The ordinals of the run's entries that have one of the hashes, which ascend strictly. Throws if a holder fails. */
-    LongStream probe(List<Holder> holders, Run run, long[] hashes) {
-        return scheduler.map(holders, holders.size(), holder -> probe(holder, run, hashes, holders.size())).stream()
-                .flatMapToLong(Arrays::stream);
+    /** The hashes ascend strictly. Throws if a holder fails. */
+    ProbeHashes.Hits probe(List<Holder> holders, Run run, long[] hashes, ProbeHashes.Wanted wanted) {
+        List<ProbeHashes.Hits> all =
+                scheduler.map(holders, holders.size(), holder -> probe(holder, run, hashes, wanted, holders.size()));
+        return new ProbeHashes.Hits(
+                all.stream()
+                        .map(ProbeHashes.Hits::ordinals)
+                        .flatMapToLong(Arrays::stream)
+                        .sorted()
+                        .toArray(),
+                all.stream()
+                        .map(ProbeHashes.Hits::frequent)
+                        .flatMapToLong(Arrays::stream)
+                        .toArray());
     }
 
-    private long[] probe(Holder holder, Run run, long[] hashes, int holders) {
+    private ProbeHashes.Hits probe(Holder holder, Run run, long[] hashes, ProbeHashes.Wanted wanted, int holders) {
         HashRange range = holder.range();
         long[] share = Arrays.copyOfRange(
                 hashes,
                 Search.first(0, hashes.length, i -> hashes[i] >= range.from()),
                 Search.first(0, hashes.length, i -> hashes[i] >= range.to()));
         if (share.length == 0) {
-            return share;
+            return new ProbeHashes.Hits(share, share);
         }
-        ProbeHashes task = new ProbeHashes(HashProbe.shardsIn(run, range), range, share, MOST_REQUESTS / holders);
-        return workers.get()
-                .tryRun(task, holder.worker())
-                .orElseThrow(() -> {
-                    last = null;
-                    return ErrorCode.UNAVAILABLE.error("A worker did not probe its copy of the record-key index");
-                })
-                .ordinals();
+        ProbeHashes task =
+                new ProbeHashes(HashProbe.shardsIn(run, range), range, share, wanted, MOST_REQUESTS / holders);
+        return workers.get().tryRun(task, holder.worker()).orElseThrow(() -> {
+            last = null;
+            return ErrorCode.UNAVAILABLE.error("A worker did not probe its copy of the record-key index");
+        });
     }
 
     private List<Claim> survey(TablePaths table) {

@@ -7,9 +7,13 @@ import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.ShardAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries of ascending hashes in a worker's copy of one run of a record-key index. It writes nothing.
@@ -18,35 +22,40 @@ import java.util.stream.LongStream;
  */
 @Since(2)
 @SuppressWarnings("ArrayRecordComponent")
-public record ProbeHashes(List<ShardAddress> shards, HashRange kept, long[] hashes, int mostRequests)
+public record ProbeHashes(List<ShardAddress> shards, HashRange kept, long[] hashes, Wanted wanted, int mostRequests)
         implements Task<ProbeHashes.Hits> {
     /** Probes mostly wait for the disk. */
     private static final int PARALLEL_STEPS = 16;
 
-    /** A hot key may have any number of old versions. */
-    private static final int MOST_HITS = 1 << 18;
+    /**
+     * A hot key may have any number of old versions, so not all entries can be given.
+     *
+     * @param among ascending ordinals, or null for any
+     */
+    record Wanted(int mostOfOneHash, long @Nullable [] among) {}
 
-    record Hits(long[] ordinals) {}
+    /** @param frequent the hashes that have more entries than were given */
+    record Hits(long[] ordinals, long[] frequent) {}
 
     @Override
     public Hits run(NodeContext node) {
         AtomicInteger requests = new AtomicInteger();
-        AtomicInteger hits = new AtomicInteger();
         List<HashProbe.Step> steps = new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies())
-                .planWithoutCopying(shards, kept, hashes, more -> check(requests.addAndGet(more) <= mostRequests));
-        return new Hits(node
-                .scheduler()
-                .map(steps, PARALLEL_STEPS, step -> {
-                    LongStream.Builder ordinals = LongStream.builder();
-                    step.run((_, ordinal) -> {
-                        check(hits.incrementAndGet() <= MOST_HITS);
-                        ordinals.add(ordinal);
-                    });
-                    return ordinals.build();
-                })
-                .stream()
-                .flatMapToLong(ordinals -> ordinals)
-                .toArray());
+                .planWithoutCopying(shards, kept, hashes, more -> {
+                    if (requests.addAndGet(more) > mostRequests) {
+                        throw ErrorCode.UNAVAILABLE.error("This worker lacks its copy of the record-key index");
+                    }
+                });
+        AtomicIntegerArray counts = new AtomicIntegerArray(hashes.length);
+        long[] ordinals = node.scheduler().map(steps, PARALLEL_STEPS, step -> take(step, counts)).stream()
+                .flatMapToLong(ofStep -> ofStep)
+                .toArray();
+        return new Hits(
+                ordinals,
+                IntStream.range(0, hashes.length)
+                        .filter(probe -> counts.get(probe) > wanted.mostOfOneHash())
+                        .mapToLong(probe -> hashes[probe])
+                        .toArray());
     }
 
     @Override
@@ -54,9 +63,16 @@ public record ProbeHashes(List<ShardAddress> shards, HashRange kept, long[] hash
         return Hits.class;
     }
 
-    private static void check(boolean cheap) {
-        if (!cheap) {
-            throw ErrorCode.UNAVAILABLE.error("Probing the record-key index would cost more than it saves");
-        }
+    private LongStream take(HashProbe.Step step, AtomicIntegerArray counts) {
+        long[] among = wanted.among();
+        LongStream.Builder ordinals = LongStream.builder();
+        step.run((probe, ordinal) -> {
+            if ((among == null || Arrays.binarySearch(among, ordinal) >= 0)
+                    && counts.get(probe) <= wanted.mostOfOneHash()
+                    && counts.incrementAndGet(probe) <= wanted.mostOfOneHash()) {
+                ordinals.add(ordinal);
+            }
+        });
+        return ordinals.build();
     }
 }

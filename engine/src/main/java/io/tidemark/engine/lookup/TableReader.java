@@ -70,8 +70,8 @@ public final class TableReader {
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
         this.warmth = new CacheWarmer(readers, context.settings().smallRunRows());
-        this.untouched = new UntouchedRows(readers, source);
         this.mostKeysFetched = 2 * context.settings().spreadPages();
+        this.untouched = new UntouchedRows(readers, source, mostKeysFetched);
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
     }
@@ -313,9 +313,8 @@ public final class TableReader {
         finder.fill(first);
         long[] candidates = first.finish();
         boolean needsManyKeys = unsettled && candidates.length > mostKeysFetched;
-        Supplier<LongPredicate> exempt = needsManyKeys && candidates.length < MOST_ROWS_PROBED
-                ? untouched.among(view, candidates, mostKeysFetched)
-                : null;
+        Supplier<LongPredicate> exempt =
+                needsManyKeys && candidates.length < MOST_ROWS_PROBED ? untouched.among(view, candidates) : null;
         if (needsManyKeys && exempt == null) {
             TableView settled = views.at(views.settled(state, view.instant(), false), view.instant());
             return Lookup.rows(

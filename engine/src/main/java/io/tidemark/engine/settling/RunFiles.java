@@ -11,10 +11,10 @@ import io.tidemark.format.run.Search;
  * @param starts each file's first ordinal, and then the run's rows
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record RunFiles(long[] ids, long[] starts) {
+record RunFiles(long[] ids, long[] starts) {
     static final long NO_ROW = -1;
 
-    public static RunFiles of(Run run) {
+    static RunFiles of(Run run) {
         long[] starts = new long[run.fileRows().length + 1];
         for (int file = 0; file < run.fileRows().length; file++) {
             starts[file + 1] = starts[file] + run.fileRows()[file];
@@ -22,7 +22,7 @@ public record RunFiles(long[] ids, long[] starts) {
         return new RunFiles(run.fileIds(), starts);
     }
 
-    public long addressOf(long ordinal) {
+    long addressOf(long ordinal) {
         int file = Search.first(0, ids.length, next -> starts[next + 1] > ordinal);
         return ids[file] == Run.DROPPED ? NO_ROW : Address.of(ids[file], (int) (ordinal - starts[file]));
     }

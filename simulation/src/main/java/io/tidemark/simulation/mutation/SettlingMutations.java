@@ -81,12 +81,17 @@ final class SettlingMutations {
                     "untouched-hit",
                     "A count reads the key of a row whose hash the tail has",
                     "Take every row of a probed run for untouched",
-                    new Edit("UntouchedRows", "Arrays.binarySearch(hits.resultNow(), address) < 0", "true")),
+                    new Edit("ProbedRun", "Arrays.binarySearch(some, ordinal) < 0", "true")),
             new Mutation(
                     "untouched-run",
                     "A count reads the key of a row whose run it has not probed",
                     "Take such a row for untouched",
-                    new Edit("UntouchedRows", "run -> run.covers(address)", "run -> true")),
+                    new Edit("UntouchedRows", "run.ordinalOf(address)) >= 0", "run.ordinalOf(address)) >= -1")),
+            new Mutation(
+                    "untouched-hot",
+                    "A count asks which of its rows have a hash whose entries were too many to list",
+                    "Go by those that were listed",
+                    new Edit("ProbedRun", "run, frequent(),", "run, new long[0],")),
             new Mutation(
                     "untouched-late",
                     "A count reads the keys of a file that the last round did not settle",

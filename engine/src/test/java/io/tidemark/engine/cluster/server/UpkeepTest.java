@@ -263,6 +263,29 @@ class UpkeepTest {
     }
 
     @Test
+    void aCountFindsTheSupersededRowAmongAHotKeysManyVersions() {
+        level = 2;
+        settings = settings.with(Map.of("settle_millis", "100000000"));
+        Server server = startWithTwoIndexes();
+        // The last of each commit's hundred versions is the live one.
+        for (int commit = 0; commit < 7; commit++) {
+            write(
+                    server,
+                    LongStream.range(0, 1000)
+                            .mapToObj(row -> new Object[] {row % 10 == 0 ? 0 : random.nextLong(3000), row})
+                            .toList());
+        }
+        settleAll(server);
+        long settled = server.table("t").tail().log().through();
+
+        for (long version = 0; version < 2; version++) {
+            write(server, List.<Object[]>of(new Object[] {0L, version}));
+            assertThat(countAll(server).count()).isEqualTo(model.size());
+        }
+        assertThat(server.table("t").tail().log().through()).isEqualTo(settled);
+    }
+
+    @Test
     void aHotKeysOldVersionsAreNotLoggedAgainInEveryRound() {
         Server server = startWithTwoIndexes();
         int rounds = 30;
