@@ -28,8 +28,11 @@ final class MadeUpRows {
                 new Object[] {new UUID(random.nextLong(), random.nextLong()).toString(), skewedValue(row)});
     }
 
+    /** With two first letters, the keys of some windows of a merge share a prefix, as they do in any large one. */
     private @Nullable String skewedValue(int row) {
         long rank = (long) Math.pow(1 + 16 * random.nextDouble(), 5);
-        return row % 100 == 0 ? null : Long.toString(rank * 1_000_003 % 400_000_000, 18);
+        return row % 100 == 0
+                ? null
+                : "AB".charAt((int) (rank % 2)) + Long.toString(rank * 1_000_003 % 400_000_000, 18);
     }
 }

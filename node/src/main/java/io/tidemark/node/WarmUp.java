@@ -88,7 +88,7 @@ final class WarmUp {
     /** Gives the column a dictionary, with which Spark and pyarrow begin nearly every chunk. */
     private static Object[] withFewValues(Object[] row) {
         return new Object[] {
-            row[0], row[1] instanceof String text ? text.substring(0, Math.min(2, text.length())) : null
+            row[0], row[1] instanceof String text ? text.substring(0, Math.min(3, text.length())) : null
         };
     }
 

@@ -117,19 +117,35 @@ final class KeySorter implements EntrySorter {
         for (int first = 0; first < keys; first += BATCH) {
             int groups = findGroups(first, rowOrdinals, groupStarts);
             if (sort.spellsKeys()) {
-                sort.spell(first, groupStarts, groups, source, sort.prefixLength(), slotBytes(), byteOfEach);
-                for (int group = 0; group < groups; group++) {
-                    keyEnds[group] = keyStarts[group] + sort.prefixLength() + byteOfEach[group];
-                }
+                spellKeys(first, groups, groupStarts, source, keyStarts, keyEnds);
             } else {
                 fetchKeys(groups, rowOrdinals, groupStarts, keyStarts, keyEnds);
             }
-            for (int group = 0; group < groups; group++) {
-                encoder.key(source, keyStarts[group], keyEnds[group]);
-                encoder.add(rowOrdinals, groupStarts[group], groupStarts[group + 1]);
-            }
-            encoder.releaseSource();
+            encode(groups, source, keyStarts, keyEnds, rowOrdinals, groupStarts, encoder);
         }
+    }
+
+    private void spellKeys(int first, int groups, int[] groupStarts, byte[] slots, int[] keyStarts, int[] keyEnds) {
+        sort.spell(first, groupStarts, groups, slots, sort.prefixLength(), slotBytes(), byteOfEach);
+        for (int group = 0; group < groups; group++) {
+            keyEnds[group] = keyStarts[group] + sort.prefixLength() + byteOfEach[group];
+        }
+    }
+
+    /** A loop over a batch has a method of its own, so that it stays compiled when its caller meets a rare branch. */
+    private static void encode(
+            int groups,
+            byte[] source,
+            int[] keyStarts,
+            int[] keyEnds,
+            long[] rowOrdinals,
+            int[] groupStarts,
+            SortedEncoder encoder) {
+        for (int group = 0; group < groups; group++) {
+            encoder.key(source, keyStarts[group], keyEnds[group]);
+            encoder.add(rowOrdinals, groupStarts[group], groupStarts[group + 1]);
+        }
+        encoder.releaseSource();
     }
 
     /** Returns how many keys a batch has. */

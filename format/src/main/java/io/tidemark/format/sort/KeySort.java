@@ -59,9 +59,7 @@ public final class KeySort {
         if (count == 0) {
             return;
         }
-        for (int i = 0; i < count; i++) {
-            records[i] = i;
-        }
+        number(records, count);
         indexBits = RecordSort.width(count - 1);
         indexMask = (int) ((1L << indexBits) - 1);
         pushTie(0, count, 0);
@@ -71,6 +69,13 @@ public final class KeySort {
             int to = ties[--tiesLength];
             int from = ties[--tiesLength];
             sortWindow(bytes, offsets, from, to, depth + sharedBytes(bytes, offsets, from, to, depth));
+        }
+    }
+
+    /** On its own, so that a rare branch of the caller does not send this loop back to the interpreter. */
+    private static void number(long[] records, int count) {
+        for (int i = 0; i < count; i++) {
+            records[i] = i;
         }
     }
 

@@ -90,6 +90,15 @@ public final class Page {
         return valueCount == count || definitions[entry] == maxDefinition;
     }
 
+    /** The first of these entries that has no value, or the end. */
+    public int nextNull(int fromEntry, int toEntry) {
+        int entry = valueCount == count ? toEntry : fromEntry;
+        while (entry < toEntry && definitions[entry] == maxDefinition) {
+            entry++;
+        }
+        return entry;
+    }
+
     public int valuesAmong(int fromEntry, int toEntry) {
         return valueCount == count ? toEntry - fromEntry : occurrences(definitions, fromEntry, toEntry, maxDefinition);
     }

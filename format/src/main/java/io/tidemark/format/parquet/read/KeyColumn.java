@@ -84,10 +84,7 @@ final class KeyColumn {
     /** Takes the values between two nulls in one go. */
     private void encode(Page page, Conversion conversion, int end) {
         for (int from = entry; from < end; ) {
-            int to = from;
-            while (to < end && page.hasValue(to)) {
-                to++;
-            }
+            int to = page.nextNull(from, end);
             if (page.usesDictionary()) {
                 keys.putAll(known, page.ids(), value, value + to - from);
             } else {
