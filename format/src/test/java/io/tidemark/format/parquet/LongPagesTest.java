@@ -9,6 +9,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.NearStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -157,6 +158,25 @@ class LongPagesTest {
         }
     }
 
+    @Test
+    void aRangeOfKeysInAFolderLeavesMostEarlierPagesUnread() throws IOException {
+        write(
+                options -> options.withCompressionCodec(CompressionCodecName.UNCOMPRESSED)
+                        .withPageSize(1 << 20),
+                row -> 1_000,
+                false);
+        ParquetReader reader = openCold(NearStore::new);
+        List<Column> key = columns.subList(0, 1);
+        List<String> all = Fixture.keys(reader, key);
+        bytesRead.set(0);
+
+        List<String> last = new ArrayList<>();
+        reader.keys(key).run(ROWS - 100, ROWS, batch -> last.addAll(Fixture.hex(batch)));
+
+        assertThat(last).isEqualTo(all.subList(ROWS - 100, ROWS));
+        assertThat(bytesRead.get()).isLessThan(source.size() / 2);
+    }
+
     private void writeOnePage(CompressionCodecName codec, boolean checksums) throws IOException {
         write(
                 options -> options.withCompressionCodec(codec)
@@ -197,6 +217,10 @@ class LongPagesTest {
     }
 
     private ParquetReader openCold() {
+        return openCold(UnaryOperator.identity());
+    }
+
+    private ParquetReader openCold(UnaryOperator<ObjectStore> wrapper) {
         ObjectStore watched = new ForwardingStore(fixture.store) {
             @Override
             public void read(Slice slice, String etag, byte[] target, int targetOffset) {
@@ -209,7 +233,8 @@ class LongPagesTest {
                 }
             }
         };
-        return new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 16 << 20)).open(source);
+        return new ParquetFiles(wrapper.apply(watched), Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 16 << 20))
+                .open(source);
     }
 
     private void assertFetches(ParquetReader reader, int... positions) {
