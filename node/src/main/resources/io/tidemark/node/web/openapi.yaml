@@ -820,6 +820,15 @@ components:
         peak_memory_bytes: {$ref: "#/components/schemas/Long"}
         heap_used_bytes: {$ref: "#/components/schemas/Long"}
         cache_bytes: {$ref: "#/components/schemas/Long"}
+        jobs:
+          type: object
+          description: What each kind of background job has cost
+          additionalProperties:
+            type: object
+            properties:
+              cpu_seconds: {type: number}
+              requests: {type: integer, format: int64}
+              bytes: {type: integer, format: int64}
         backfill_rows: {$ref: "#/components/schemas/Long"}
         bytes_from_peers: {$ref: "#/components/schemas/Long"}
         store:
