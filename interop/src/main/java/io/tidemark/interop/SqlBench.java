@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -73,6 +75,10 @@ final class SqlBench implements Callable<Integer> {
     @Option(names = "--seed")
     private long seed = 1;
 
+    /** One for each table, since a query would otherwise gain from the code that Spark compiled for another table's. */
+    private final Map<Comparison.Table, QueryShell> sparks = new EnumMap<>(Comparison.Table.class);
+
+    private final Map<Comparison.Table, QueryShell> pythons = new EnumMap<>(Comparison.Table.class);
     private final ObjectNode report = Json.object();
     private final List<Comparison> comparisons = new ArrayList<>();
 
@@ -94,17 +100,25 @@ final class SqlBench implements Callable<Integer> {
                     .build());
             String url = cluster.serverUrls().getFirst();
             try (SystemScheduler scheduler = new SystemScheduler();
-                    TidemarkClient client = InteropBench.connect(cluster);
-                    Spark spark = new Spark(HOME.resolve("interop/spark/run"), url, cores, dir);
-                    QueryShell python = python(catalog.uri(), url)) {
+                    TidemarkClient client = InteropBench.connect(cluster)) {
                 EventTables tables = new EventTables(generated(url), writers, client, scheduler);
                 buildIndexes(client);
-                nameCatalog(spark, "source", catalog.uri());
-                nameCatalog(spark, "fresh", url + "/iceberg");
+                for (Comparison.Table table : Comparison.Table.values()) {
+                    Path folder = Files.createDirectories(dir.resolve(table.address));
+                    Spark spark = new Spark(HOME.resolve("interop/spark/run"), url, cores, folder);
+                    sparks.put(table, spark);
+                    pythons.put(table, python(catalog.uri(), url, folder));
+                    nameCatalog(spark, "source", catalog.uri());
+                    nameCatalog(spark, "fresh", url + "/iceberg");
+                }
                 Turns turns = new Turns(scheduler, cluster, queries, Duration.ofSeconds(seconds));
-                underIngest(scheduler, tables, () -> ask(turns, spark, python, tables));
+                underIngest(scheduler, tables, () -> ask(turns, tables));
             } finally {
                 cluster.down();
+                for (QueryShell shell : Stream.concat(sparks.values().stream(), pythons.values().stream())
+                        .toList()) {
+                    shell.close();
+                }
             }
         }
         System.out.println(Comparison.HEADING);
@@ -116,15 +130,15 @@ final class SqlBench implements Callable<Integer> {
     }
 
     /** The short queries come first, since the plain table's metadata grows with every commit. */
-    private void ask(Turns turns, Spark spark, QueryShell python, EventTables tables) {
+    private void ask(Turns turns, EventTables tables) {
         for (EventQuery query : chosen(EventQuery.OF_DAYS)) {
-            note(turns.compare(spark, query, () -> {}));
+            note(turns.compare(sparks, query, () -> {}));
         }
         for (EventQuery query : chosen(EventQuery.OF_PYICEBERG)) {
-            note(turns.compare(python, query, () -> {}));
+            note(turns.compare(pythons, query, () -> {}));
         }
         for (EventQuery query : chosen(EventQuery.OF_POSTCODES)) {
-            note(turns.compare(spark, query, () -> {}));
+            note(turns.compare(sparks, query, () -> {}));
         }
         List<EventQuery> last = chosen(EventQuery.AFTER_OLD_UPDATES);
         if (!last.isEmpty()) {
@@ -132,7 +146,7 @@ final class SqlBench implements Callable<Integer> {
             tables.updateOldRows(4 * dayFiles * EventTables.DAYS);
         }
         for (EventQuery query : last) {
-            note(turns.compare(spark, query, () -> tables.updateOldRows(oldUpdates)));
+            note(turns.compare(sparks, query, () -> tables.updateOldRows(oldUpdates)));
         }
     }
 
@@ -145,11 +159,11 @@ final class SqlBench implements Callable<Integer> {
         System.err.println(comparison.row());
     }
 
-    private QueryShell python(String sourceUri, String serverUrl) throws IOException {
+    private QueryShell python(String sourceUri, String serverUrl, Path folder) throws IOException {
         String launcher = HOME.resolve("interop/pyiceberg/run").toString();
         return new QueryShell(
                 new ProcessBuilder(launcher, "postcode_shell.py", sourceUri, serverUrl + "/iceberg"),
-                dir.resolve("python.log"));
+                folder.resolve("python.log"));
     }
 
     private Path generated(String url) throws IOException {

@@ -8,17 +8,18 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Puts a query to the three tables by turns. A different one goes first in each round. */
 record Turns(Scheduler scheduler, LocalCluster cluster, int fewestRounds, Duration length) {
     private static final int MOST_ROUNDS = 30;
 
-    Comparison compare(QueryShell client, EventQuery query, Runnable beforeEachRound) {
+    Comparison compare(Map<Comparison.Table, QueryShell> clients, EventQuery query, Runnable beforeEachRound) {
         List<Map<Comparison.Table, Comparison.Run>> rounds = new ArrayList<>();
         Runnable round = () -> {
             beforeEachRound.run();
-            rounds.add(round(client, query, rounds.size()));
+            rounds.add(round(clients, query, rounds.size()));
         };
         repeat(round, 1, length.dividedBy(3));
         int warmUps = rounds.size();
@@ -36,11 +37,13 @@ record Turns(Scheduler scheduler, LocalCluster cluster, int fewestRounds, Durati
         }
     }
 
-    private Map<Comparison.Table, Comparison.Run> round(QueryShell client, EventQuery query, int round) {
+    private Map<Comparison.Table, Comparison.Run> round(
+            Map<Comparison.Table, QueryShell> clients, EventQuery query, int round) {
         Comparison.Table[] tables = Comparison.Table.values();
         Map<Comparison.Table, Comparison.Run> runs = new EnumMap<>(Comparison.Table.class);
         for (int turn = 0; turn < tables.length; turn++) {
             Comparison.Table table = tables[(round + turn) % tables.length];
+            QueryShell client = Objects.requireNonNull(clients.get(table));
             long clientBytes = client.bytesRead();
             double nodeBytes = bytesOfNodes();
             long cpuMillis = cpuMillis(client);

@@ -246,7 +246,7 @@ public final class TableReader {
         }
     }
 
-    /** By file id, the positions that are dead at an instant. The files must be in the table then. */
+    /** By file id, the positions that are dead at an instant. The files must be in id order, and in the table then. */
     public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
         TableState state = source.fresh();
         return views.recovering(
@@ -378,11 +378,9 @@ public final class TableReader {
         Liveness liveness =
                 view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
         Map<Long, RoaringBitmap> dead = new TreeMap<>();
-        for (List<DataFile> group : Liveness.groups(files)) {
-            List<DeletionVector> vectors = liveness.vectors(group);
-            for (int i = 0; i < group.size(); i++) {
-                dead.put(group.get(i).id(), vectors.get(i).deadAt(view.instant()));
-            }
+        List<DeletionVector> vectors = liveness.vectors(files);
+        for (int i = 0; i < files.size(); i++) {
+            dead.put(files.get(i).id(), vectors.get(i).deadAt(view.instant()));
         }
         return dead;
     }

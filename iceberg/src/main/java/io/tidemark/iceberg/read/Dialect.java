@@ -39,6 +39,11 @@ public enum Dialect {
         return this == PYICEBERG_0_11;
     }
 
+    /** Whether the client may skip a file, or a test of its rows, by the partition that a plan gives it. */
+    boolean filtersByPartitions() {
+        return this != PYICEBERG_0_11;
+    }
+
     /** Throws if the client would get wrong rows from the files. */
     void checkReadable(Schema schema, Stream<DataFile> files, JsonNode json) {
         if (this == STANDARD) {

@@ -23,30 +23,30 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.util.StructLikeWrapper;
 
 /** What the indexes of a followed table say of one filter at one of the source's snapshots. */
 final class IndexedSnapshot {
     /** @param names the schema in which the filter is meant */
     record Query(JsonNode request, long snapshotId, org.apache.iceberg.Schema names, Expression filter) {}
 
-    private record Partition(int specId, StructLikeWrapper values) {}
-
     private final Planning planning;
     private final IcebergSources sources;
     private final CatalogTable table;
     private final long at;
     private final Query query;
+    private final Set<String> mirrored;
+    private final Map<String, String> locationsByPath = new HashMap<>();
     private Selection selection = Selection.ofFiles(Set.of());
     private Set<String> locations = Set.of();
 
@@ -56,16 +56,19 @@ final class IndexedSnapshot {
         this.table = table;
         this.at = at;
         this.query = query;
+        this.mirrored =
+                table.state().filesAt(at).map(file -> file.source().location()).collect(Collectors.toSet());
     }
 
     /** With no index for the filter, or no instant for the snapshot, it is empty and the plan is the source's own. */
     static Optional<IndexedSnapshot> of(
             Planning planning, IcebergSources sources, Server server, TableState state, Query query) {
-        if (query.filter().op() == Expression.Operation.TRUE
-                || state.indexes().values().stream().noneMatch(Index::ready)) {
-            return Optional.empty();
-        }
         try {
+            // Finding the instant may mean a wait for the table to catch up.
+            if (indexedAs(query.names(), state).columns().stream()
+                    .noneMatch(new PlanRequest(query.request())::filtersOn)) {
+                return Optional.empty();
+            }
             long at = server.source(state).instantOf(query.snapshotId());
             TableState now = server.table(state.name());
             if (!now.id().equals(state.id())) {
@@ -116,8 +119,7 @@ final class IndexedSnapshot {
     }
 
     /**
-     * Files of just the matching rows of those tasks that it has kept, if that is better. There is one for each partition, since
-     * engines take values from a file's partition, and leave to it the filters and joins that it decides.
+     * Files of just the matching rows of those tasks that it has kept, if that is better.
      */
     Optional<List<DataFile>> copyRows(TableMetadata metadata, List<FileScanTask> tasks) {
         RowFiles rowFiles = planning.rowFiles();
@@ -128,7 +130,7 @@ final class IndexedSnapshot {
         }
         Map<String, DataFile> files = new HashMap<>();
         tasks.forEach(task -> files.put(locationOf(task), task.file()));
-        Map<Long, Partition> partitions = new HashMap<>();
+
         return NeededColumns.of(
                         query.request(),
                         query.filter(),
@@ -136,11 +138,32 @@ final class IndexedSnapshot {
                         table.state().schema())
                 .flatMap(columns -> rowFiles.write(
                         new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
-                        id -> partitions.computeIfAbsent(
-                                id, _ -> partitionOf(metadata, Objects.requireNonNull(files.get(locationOf(id)))))))
+                        leaders(metadata, files, columns)))
                 .map(written -> written.entrySet().stream()
-                        .map(file -> describe(metadata.spec(file.getKey().specId()), file.getKey(), file.getValue()))
+                        .map(file -> describe(metadata, file.getKey(), file.getValue()))
                         .toList());
+    }
+
+    /** For each file's id, the file whose partition the copy of its rows will have. */
+    private LongFunction<DataFile> leaders(TableMetadata metadata, Map<String, DataFile> files, List<Column> columns) {
+        Map<CopyPartition, DataFile> byPartition = new HashMap<>();
+        Map<Long, DataFile> byId = new HashMap<>();
+        org.apache.iceberg.Schema named = IcebergSchemas.toIceberg(new Schema(columns, List.of()), Map.of());
+        return id -> byId.computeIfAbsent(id, _ -> {
+            DataFile file = Objects.requireNonNull(files.get(locationOf(id)));
+            CopyPartition partition =
+                    CopyPartition.of(file, metadata.spec(file.specId()), field -> matters(field, named));
+            return byPartition.computeIfAbsent(partition, _ -> file);
+        });
+    }
+
+    /**
+     * Engines take values from a file's partition, and leave to it the filters and joins that it decides. They can do neither
+     * for a column that they have not named.
+     */
+    private boolean matters(PartitionField field, org.apache.iceberg.Schema named) {
+        return named.findField(field.sourceId()) != null
+                && (field.transform().isIdentity() || planning.dialect().filtersByPartitions());
     }
 
     /** A request does not say when its client loaded the table. */
@@ -152,18 +175,11 @@ final class IndexedSnapshot {
                 .toList();
     }
 
-    private static Partition partitionOf(TableMetadata metadata, DataFile file) {
-        return new Partition(
-                file.specId(),
-                StructLikeWrapper.forType(metadata.spec(file.specId()).partitionType())
-                        .set(file.partition()));
-    }
-
-    private DataFile describe(PartitionSpec spec, Partition partition, ParquetSource file) {
-        return DataFiles.builder(spec)
+    private DataFile describe(TableMetadata metadata, DataFile leader, ParquetSource file) {
+        return DataFiles.builder(metadata.spec(leader.specId()))
                 .withPath(pathOf(file.location()))
                 .withFormat(FileFormat.PARQUET)
-                .withPartition(partition.values().get())
+                .withPartition(leader.partition())
                 .withFileSizeInBytes(file.size())
                 .withRecordCount(file.rows())
                 .build();
@@ -183,8 +199,12 @@ final class IndexedSnapshot {
         return Objects.requireNonNull(table.state().file(id)).source().location();
     }
 
+    /** To follow a path's links takes longer than all else that a plan does for a file, and a location has none. */
     private String locationOf(FileScanTask task) {
-        return sources.io().locate(task.file().location());
+        return locationsByPath.computeIfAbsent(task.file().location(), path -> {
+            String uri = IcebergPaths.toUri(path);
+            return mirrored.contains(uri) ? uri : sources.io().locate(path);
+        });
     }
 
     private String pathOf(String location) {

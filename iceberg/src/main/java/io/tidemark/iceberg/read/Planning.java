@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param rowFiles null if it must be given the table's own files
  */
 public record Planning(
-        NodeContext context, Dialect dialect, @Nullable RowFiles rowFiles) {}
+        NodeContext context, Dialect dialect, @Nullable RowFiles rowFiles, EarlySettling earlySettling) {}

@@ -32,11 +32,13 @@ public final class ScanPlanner {
     private final NodeContext context;
     private final Dialect dialect;
     private final @Nullable RowFiles rowFiles;
+    private final EarlySettling earlySettling;
 
     public ScanPlanner(Planning planning) {
         this.dialect = planning.dialect();
         this.context = planning.context();
         this.rowFiles = planning.rowFiles();
+        this.earlySettling = planning.earlySettling();
     }
 
     public ObjectNode plan(CatalogTable table, JsonNode request) {
@@ -60,6 +62,9 @@ public final class ScanPlanner {
         JsonNode residual = dialect.residual(table.iceberg().icebergSchema(), request);
         Selection selection =
                 new FileSelector(table, at, new PlanRequest(request).caseSensitive()).select(filter, null);
+        if (selection == null || selection.rows() > Selection.FEW_ROWS) {
+            earlySettling.afterLargePlan(table.state());
+        }
         if (selection != null
                 && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
             ObjectNode page = Json.object();

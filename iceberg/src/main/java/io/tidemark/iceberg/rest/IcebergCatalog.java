@@ -13,6 +13,7 @@ import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
+import io.tidemark.iceberg.read.EarlySettling;
 import io.tidemark.iceberg.read.FollowedTable;
 import io.tidemark.iceberg.read.Planning;
 import io.tidemark.iceberg.read.ScanPlanner;
@@ -67,6 +68,7 @@ public final class IcebergCatalog {
     private final TableCommitter committer;
     private final Importer importer;
     private final RowFiles rowFiles;
+    private final EarlySettling earlySettling;
     private final NamespaceRoutes namespaces;
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
 
@@ -75,6 +77,7 @@ public final class IcebergCatalog {
         loader = new TableLoader(context);
         this.context = context;
         rowFiles = new RowFiles(context);
+        earlySettling = new EarlySettling(context.scheduler(), server);
         committer = new TableCommitter(context, server, policy);
         importer = new Importer(context, server, policy);
         namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
@@ -237,7 +240,7 @@ public final class IcebergCatalog {
     }
 
     private Planning planning(Call call) {
-        return new Planning(context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles);
+        return new Planning(context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles, earlySettling);
     }
 
     private Optional<FollowedTable> followed(String table) {
@@ -287,6 +290,9 @@ public final class IcebergCatalog {
         Optional<FollowedTable> followed = followed(table);
         if (followed.isPresent()) {
             return loaded(followed.get().metadata(), followed.get().metadataLocation(), call.client);
+        }
+        if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
+            earlySettling.beforeLoad(table);
         }
         TableLoader.Loaded loaded = loader.load(server, table, call.client.audience(call.dialect, occasion));
         return loaded(loaded.metadata(), loaded.location(), call.client);
