@@ -67,6 +67,13 @@ public final class FileCheck {
         offerToTail(position, bytes, start, end);
     }
 
+    /** Ends any doubt about a row, given the digest of its key. */
+    public void decide(int position, KeyDigest key) {
+        if (doubts.remove(position) instanceof List<Doubt> ofRow) {
+            addMatching(position, ofRow, key);
+        }
+    }
+
     void addLogged(int position, long delete, KeyDigest killer) {
         if (delete <= file.foldedThrough() || delete > instant) {
             return;
@@ -78,11 +85,12 @@ public final class FileCheck {
         }
     }
 
-    boolean unsettled() {
+    public boolean unsettled() {
         return tail != null;
     }
 
-    int[] inDoubt() {
+    /** The positions whose logged deletes hold only if they are of the row's own key. */
+    public int[] inDoubt() {
         return doubts.keySet().stream().mapToInt(Integer::intValue).toArray();
     }
 
@@ -118,9 +126,12 @@ public final class FileCheck {
 
     void offerToDoubts(int position, byte[] bytes, int start, int end) {
         if (doubts.get(position) instanceof List<Doubt> ofRow) {
-            KeyDigest key = KeyDigest.of(bytes, start, end);
-            ofRow.stream().filter(doubt -> doubt.killer().equals(key)).forEach(doubt -> add(position, doubt.instant()));
+            addMatching(position, ofRow, KeyDigest.of(bytes, start, end));
         }
+    }
+
+    private void addMatching(int position, List<Doubt> ofRow, KeyDigest key) {
+        ofRow.stream().filter(doubt -> doubt.killer().equals(key)).forEach(doubt -> add(position, doubt.instant()));
     }
 
     void offerToTail(int position, byte[] bytes, int start, int end) {

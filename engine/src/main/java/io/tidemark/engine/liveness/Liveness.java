@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -113,12 +114,21 @@ public final class Liveness {
 
     /** All the deletes of files that are in id order. It reads the keys of rows in doubt, and all those of unsettled files. */
     public List<DeletionVector> vectors(List<DataFile> files) {
+        return vectors(files, _ -> {});
+    }
+
+    /** @param firstSay may {@linkplain FileCheck#decide decide} doubts in some cheaper way */
+    public List<DeletionVector> vectors(List<DataFile> files, Consumer<List<FileCheck>> firstSay) {
         List<FileCheck> checks = check(files, shards -> readers.deletes().in(shards, LoggedDeletes.addressesOf(files)));
+        firstSay.accept(checks);
         int done = 0;
         int hits = 0;
         for (List<DataFile> group : groups(files)) {
             List<FileCheck> ofGroup = checks.subList(done, done += group.size());
-            readers.scheduler().map(ofGroup, PARALLEL_FILES, check -> {
+            List<FileCheck> open = ofGroup.stream()
+                    .filter(check -> check.unsettled() || check.inDoubt().length > 0)
+                    .toList();
+            readers.scheduler().map(open, PARALLEL_FILES, check -> {
                 readers.scheduler().betweenSteps();
                 return check.unsettled() ? offerAll(check) : offerDoubted(check);
             });

@@ -333,9 +333,12 @@ public final class TableReader {
     }
 
     private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadTrace trace) {
-        SpreadFetch spread = new SpreadFetch(
+        return new RowFetcher(view, fetches, spread(), question.index(), question.ranges(), question.columns(), trace);
+    }
+
+    private SpreadFetch spread() {
+        return new SpreadFetch(
                 readers.scheduler(), source.readWorkers(), context.settings().spreadPages());
-        return new RowFetcher(view, fetches, spread, question.index(), question.ranges(), question.columns(), trace);
     }
 
     private Iterator<Row> inIndexOrder(
@@ -371,14 +374,14 @@ public final class TableReader {
         return state.files().live().rows() > 4 * smallRunRows;
     }
 
-    private static Map<Long, RoaringBitmap> deadPositions(TableView view, List<DataFile> asked) {
+    private Map<Long, RoaringBitmap> deadPositions(TableView view, List<DataFile> asked) {
         List<DataFile> files = asked.stream()
                 .map(file -> Objects.requireNonNull(view.file(file.id()), "The file is not in the table"))
                 .toList();
         Liveness liveness =
                 view.liveness().forRows(files.stream().mapToLong(DataFile::rows).sum());
         Map<Long, RoaringBitmap> dead = new TreeMap<>();
-        List<DeletionVector> vectors = liveness.vectors(files);
+        List<DeletionVector> vectors = liveness.vectors(files, new DoubtedKeys(view, spread())::decide);
         for (int i = 0; i < files.size(); i++) {
             dead.put(files.get(i).id(), vectors.get(i).deadAt(view.instant()));
         }

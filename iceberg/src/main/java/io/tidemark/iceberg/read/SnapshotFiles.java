@@ -30,7 +30,7 @@ final class SnapshotFiles {
 
     private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
     private static final long NO_SNAPSHOT = 0;
-    private static final int PARALLEL_WRITES = 16;
+    private static final int PARALLEL_WRITES = 64;
     private static final long CACHED_BYTES_PER_FILE = 32;
 
     /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */

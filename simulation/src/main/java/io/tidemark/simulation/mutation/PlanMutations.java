@@ -21,6 +21,24 @@ final class PlanMutations {
                     "Keep them",
                     new Edit("PlanObjects", "return last < state.files().nextId()", "return last < 0")),
             new Mutation(
+                    "plan-later-deletes",
+                    "A plan's position deletes are those of its instant",
+                    "Give all that the vector has",
+                    new Edit("TableReader", ".deadAt(view.instant())", ".deadAt(Long.MAX_VALUE)")),
+            new Mutation(
+                    "plan-foreign-digests",
+                    "A doubt is decided by the key that its own file has there",
+                    "Share the digests among files",
+                    new Edit(
+                            "DoubtedKeys",
+                            "new DigestsKey(check.file().source(),",
+                            "new DigestsKey(view.filesFrom(0).findFirst().orElseThrow().source(),")),
+            new Mutation(
+                    "plan-erased-rows",
+                    "A copy of rows goes once its instant has expired",
+                    "Keep it",
+                    new Edit("PlanObjects", "Long.parseLong(rows.group(1)) < state.horizon()", "false")),
+            new Mutation(
                     "spread-failed-task",
                     "The server fetches the rows of a task that has failed",
                     "Take such rows for fetched",

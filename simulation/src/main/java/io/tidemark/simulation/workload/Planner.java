@@ -7,7 +7,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
-import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.plan.RowFiles;
@@ -20,7 +19,6 @@ import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Cells;
 import io.tidemark.simulation.model.Question;
-import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
@@ -29,11 +27,13 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A query engine: it has a server plan a filter, and must find every matching row in the files that the plan names. */
 final class Planner {
@@ -58,9 +58,8 @@ final class Planner {
         long at = dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
         Question question = Question.random(dice, client.oracle().model(), state.schema(), index);
         try {
-            List<List<@Nullable Object>> rows = client.ask(
-                    "plan",
-                    (server, _) -> rowsOfPlan(server.reader(state), state, at, new Probe(index, question.condition())));
+            List<List<@Nullable Object>> rows =
+                    client.ask("plan", (server, _) -> rowsOfPlan(server.reader(state), state, at, index, question));
             client.oracle().model().check("a plan for " + question, at, question::matches, rows);
         } catch (TidemarkException e) {
             boolean expired = (e.code() == ErrorCode.EXPIRED || e instanceof MissingObjectException)
@@ -74,7 +73,9 @@ final class Planner {
         }
     }
 
-    private List<List<@Nullable Object>> rowsOfPlan(TableReader reader, TableState state, long at, Probe probe) {
+    private List<List<@Nullable Object>> rowsOfPlan(
+            TableReader reader, TableState state, long at, Index index, Question question) {
+        Probe probe = new Probe(index, question.condition());
         NodeContext context = reader.context();
         Set<Long> admitted = byStatistics(reader, state, at, probe);
         long counted = dice.among(2, 20, 10_000, 10_000);
@@ -83,17 +84,39 @@ final class Planner {
         List<Column> columns = state.schema().columns();
         Collection<ParquetSource> copies = new RowFiles(context)
                 .write(new RowFiles.Request(reader, state, at, selection, columns), id -> id % 2)
+                .filter(_ -> dice.nextBoolean())
                 .map(Map::values)
                 .orElse(null);
         if (copies == null) {
-            Set<Long> files = selection.filesWithLiveMatches(reader, at);
-            return Reply.drain(reader.lookup(probe, files::contains, ReadOptions.LATEST.withAt(at)), () -> {})
-                    .rows();
+            return liveRows(reader, state, at, selection.filesWithLiveMatches(reader, at)).stream()
+                    .filter(question::matches)
+                    .toList();
         }
         world.reach(RarePath.PLAN_OF_ROWS);
         List<List<@Nullable Object>> rows = new ArrayList<>();
         copies.forEach(
                 copy -> context.parquet().open(copy).rows(columns).forEachRemaining(row -> rows.add(Cells.row(row))));
+        return rows;
+    }
+
+    /** As an engine reads whole files with their position deletes. */
+    private static List<List<@Nullable Object>> liveRows(TableReader reader, TableState state, long at, Set<Long> ids) {
+        List<DataFile> files =
+                state.filesAt(at).filter(file -> ids.contains(file.id())).toList();
+        Map<Long, RoaringBitmap> dead = reader.deadPositions(files, at);
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (DataFile file : files) {
+            Iterator<Object[]> all = reader.context()
+                    .parquet()
+                    .open(file.source())
+                    .rows(state.schema().columns());
+            for (int position = 0; all.hasNext(); position++) {
+                Object[] row = all.next();
+                if (!Objects.requireNonNull(dead.get(file.id())).contains(position)) {
+                    rows.add(Cells.row(row));
+                }
+            }
+        }
         return rows;
     }
 
