@@ -11,8 +11,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.types.Comparators;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -39,6 +45,26 @@ public final class MetadataFolder {
         String name = forThisAddress("deletes-" + fileId + "-" + dead.getCardinality() + ".parquet");
         long size = ensure(name, () -> PositionDeletes.encode(data.location(), dead));
         return view.deleteFile(data, path(name), size, dead.getCardinality());
+    }
+
+    /** One delete file for several data files of one partition. Only a plan can say which files those are. */
+    public DeleteFile sharedDeletes(org.apache.iceberg.DataFile first, Map<String, RoaringBitmap> deadByPath) {
+        SortedMap<String, RoaringBitmap> sorted = new TreeMap<>(Comparators.charSequences());
+        sorted.putAll(deadByPath);
+        StringBuilder content = new StringBuilder();
+        sorted.forEach((path, dead) ->
+                content.append(path).append('\n').append(dead.getCardinality()).append('\n'));
+        String name = "deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet";
+        return FileMetadata.deleteFileBuilder(view.spec(first.specId()))
+                .ofPositionDeletes()
+                .withPath(path(name))
+                .withFormat(FileFormat.PARQUET)
+                .withPartition(first.partition())
+                .withFileSizeInBytes(ensure(name, () -> PositionDeletes.encode(sorted)))
+                .withRecordCount(sorted.values().stream()
+                        .mapToLong(RoaringBitmap::getLongCardinality)
+                        .sum())
+                .build();
     }
 
     public Manifest.Stored manifest(Manifest manifest) {

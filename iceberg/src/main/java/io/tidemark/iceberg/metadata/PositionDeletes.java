@@ -9,6 +9,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
@@ -25,10 +27,16 @@ public final class PositionDeletes {
     private PositionDeletes() {}
 
     public static byte[] encode(String dataPath, RoaringBitmap positions) {
+        return encode(new TreeMap<>(Map.of(dataPath, positions)));
+    }
+
+    /** The positions by data file path. */
+    static byte[] encode(SortedMap<String, RoaringBitmap> deleted) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(COLUMNS, bytes);
-        positions.forEach((int position) -> writer.write(new Object[] {dataPath, (long) position}));
-        writer.finish(dataPath);
+        deleted.forEach((path, positions) ->
+                positions.forEach((int position) -> writer.write(new Object[] {path, (long) position})));
+        writer.finish(deleted.firstKey());
         return bytes.toByteArray();
     }
 

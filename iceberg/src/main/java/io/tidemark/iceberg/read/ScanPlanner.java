@@ -13,10 +13,12 @@ import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
@@ -133,13 +135,18 @@ public final class ScanPlanner {
                 fileIds.stream().map(id -> fileOf(table, snapshot, id)).toList();
         ObjectNode page = Json.object();
         ArrayNode tasks = page.putArray("file-scan-tasks");
+        Map<String, Integer> deleteNumbers = new HashMap<>();
         for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = addTask(tasks, table, file.data(), filter);
-            if (file.deletes() != null) {
-                ArrayNode deletes = page.withArray("delete-files");
-                task.putArray("delete-file-references").add(deletes.size());
-                deletes.add(dialect.toJson(file.deletes(), spec));
+            if (file.deletes() instanceof DeleteFile deletes) {
+                task.putArray("delete-file-references")
+                        .add(deleteNumbers.computeIfAbsent(
+                                deletes.location(),
+                                _ -> page.withArray("delete-files")
+                                                .add(dialect.toJson(deletes, spec))
+                                                .size()
+                                        - 1));
             }
         }
         return page;

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
@@ -12,6 +13,7 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +32,12 @@ final class SnapshotFiles {
 
     private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
     private static final long NO_SNAPSHOT = 0;
-    private static final int PARALLEL_WRITES = 64;
+    private static final int PARALLEL_WRITES = 16;
+
+    // A client with no cache reads a shared delete file again for each data file, so it stays small.
+    private static final double SHARING_FILES = 64;
+    private static final double SHARED_POSITIONS = 8192;
+
     private static final long CACHED_BYTES_PER_FILE = 32;
 
     /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */
@@ -59,6 +66,7 @@ final class SnapshotFiles {
                 context.store(), context.cache(), table.state().paths().iceberg(snapshotMillis), table.iceberg());
     }
 
+    /** For a plan. Files with few dead rows share a delete file, since a write for each would take longer than the rest. */
     List<Described> describe(List<DataFile> files) {
         new HandedFiles(context).requireUnchanged(files);
         misread(files.stream()).forEach((source, quirk) -> {
@@ -66,7 +74,49 @@ final class SnapshotFiles {
                     + " to an Iceberg reader, which would misread it: " + quirk
                     + ". Rewrite such files with `tidemark compact --purge`.");
         });
-        return describe(files, deadPositions(files));
+        Map<Long, RoaringBitmap> dead = new HashMap<>(deadPositions(files));
+        dead.values().removeIf(RoaringBitmap::isEmpty);
+        Map<Long, Described> withDeletes = new HashMap<>();
+        context.scheduler()
+                .map(sharing(files, dead), PARALLEL_WRITES, group -> describeTogether(group, dead))
+                .forEach(group -> group.forEach(file -> withDeletes.put(file.source.id(), file)));
+        return files.stream()
+                .map(file -> withDeletes.get(file.id()) instanceof Described known
+                        ? known
+                        : describe(file, new RoaringBitmap()))
+                .toList();
+    }
+
+    private static List<List<DataFile>> sharing(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
+        return files.stream()
+                .filter(file -> dead.containsKey(file.id()))
+                .collect(Collectors.groupingBy(file -> file.source().binding().constants()))
+                .values()
+                .stream()
+                .flatMap(partition -> Groups.packed(
+                        partition,
+                        file -> Math.max(1 / SHARING_FILES, deadOf(file, dead).getCardinality() / SHARED_POSITIONS))
+                        .stream())
+                .toList();
+    }
+
+    private List<Described> describeTogether(List<DataFile> group, Map<Long, RoaringBitmap> dead) {
+        if (group.size() == 1) {
+            return List.of(describe(group.getFirst(), deadOf(group.getFirst(), dead)));
+        }
+        List<Described> bare =
+                group.stream().map(file -> describe(file, new RoaringBitmap())).toList();
+        DeleteFile deletes = folder.sharedDeletes(
+                bare.getFirst().data,
+                bare.stream()
+                        .collect(Collectors.toMap(file -> file.data.location(), file -> deadOf(file.source, dead))));
+        return bare.stream()
+                .map(file -> new Described(file.source, file.data, deletes))
+                .toList();
+    }
+
+    private static RoaringBitmap deadOf(DataFile file, Map<Long, RoaringBitmap> dead) {
+        return dead.getOrDefault(file.id(), new RoaringBitmap());
     }
 
     private Map<ParquetSource, String> misread(Stream<DataFile> files) {
@@ -84,8 +134,7 @@ final class SnapshotFiles {
     }
 
     private List<Described> describe(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
-        return context.scheduler()
-                .map(files, PARALLEL_WRITES, file -> describe(file, dead.getOrDefault(file.id(), new RoaringBitmap())));
+        return context.scheduler().map(files, PARALLEL_WRITES, file -> describe(file, deadOf(file, dead)));
     }
 
     /** Writes the snapshot's ordinary manifests unless they exist, and returns the path of their list. */

@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.plan.RowFiles;
@@ -19,6 +20,7 @@ import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Cells;
 import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
@@ -88,9 +90,14 @@ final class Planner {
                 .map(Map::values)
                 .orElse(null);
         if (copies == null) {
-            return liveRows(reader, state, at, selection.filesWithLiveMatches(reader, at)).stream()
-                    .filter(question::matches)
-                    .toList();
+            Set<Long> files = selection.filesWithLiveMatches(reader, at);
+            // The plan of a followed table names the source's own delete files.
+            return state.following() != null
+                    ? Reply.drain(reader.lookup(probe, files::contains, ReadOptions.LATEST.withAt(at)), () -> {})
+                            .rows()
+                    : liveRows(reader, state, at, files).stream()
+                            .filter(question::matches)
+                            .toList();
         }
         world.reach(RarePath.PLAN_OF_ROWS);
         List<List<@Nullable Object>> rows = new ArrayList<>();
