@@ -16,10 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
@@ -126,6 +128,26 @@ class RowPlansTest {
             assertThat(plan(table.newScan().filter(Expressions.equal("postcode", "P7"))))
                     .hasSize(DAYS);
         }
+    }
+
+    @Test
+    void filesWithFewDeadRowsShareADeleteFile() throws IOException {
+        var own = filled("shared", new HashMap<>());
+        List<Object[]> keys = IntStream.range(0, DAYS - 1)
+                .mapToObj(day -> new Object[] {day * ROWS_PER_DAY + day})
+                .toList();
+        own.writer().delete("delete", keys).instantOrThrow();
+        assertThat(plan(load("shared").newScan()).stream()
+                        .flatMap(task -> task.deletes().stream())
+                        .map(DeleteFile::location)
+                        .toList())
+                .hasSize(DAYS - 1)
+                .satisfies(paths -> assertThat(Set.copyOf(paths)).hasSize(1));
+        assertThat(read(load("shared"), Expressions.alwaysTrue()))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, DAYS * ROWS_PER_DAY)
+                        .filter(id -> keys.stream().noneMatch(key -> key[0].equals(id)))
+                        .mapToObj(id -> id + " s" + id % 3)
+                        .toList());
     }
 
     @Test
@@ -245,10 +267,14 @@ class RowPlansTest {
                 "SELECT a.id FROM %1$s a JOIN %1$s b ON a.day = b.day WHERE a.postcode = 'P7' AND b.id = 1234")) {
             assertSame(spark, query, planned, plain);
         }
-        assertThat(spark.sql("SELECT DISTINCT input_file_name() FROM " + planned + " WHERE postcode = 'P7'")
-                        .rows())
+        String copies = "SELECT input_file_name(), %s FROM " + planned + " WHERE postcode = 'P7' GROUP BY 1";
+        assertThat(spark.sql(copies.formatted("max(day)")).rows())
                 .hasSize(files)
                 .allMatch(row -> row.getFirst().contains("/plans/rows-"));
+        assertThat(spark.sql(copies.formatted("max(id)")).rows())
+                .as("no partition matters")
+                .singleElement()
+                .matches(row -> row.getFirst().contains("/plans/rows-"));
     }
 
     private static void assertSame(Spark spark, String query, String planned, String plain) {
