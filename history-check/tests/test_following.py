@@ -32,6 +32,11 @@ class FollowingTest(unittest.TestCase):
     def test_a_stale_read_is_not_fresh(self) -> None:
         self.assertEqual(broken_by("scan", {}, 200, {"snapshot_id": 11, "rows": [OLD, OTHER]}), {Promise.FRESH})
 
+    def test_a_read_may_lag_only_as_far_as_it_says(self) -> None:
+        old = {"snapshot_id": 11, "rows": [OLD, OTHER]}
+        self.assertEqual(broken_by("scan", {"max_lag_ms": 1500}, 200, old), set())
+        self.assertEqual(broken_by("scan", {"max_lag_ms": 500}, 200, old), {Promise.FRESH})
+
     def test_a_deleted_row_is_not_exact(self) -> None:
         reply = {"snapshot_id": 12, "rows": [OLD, OTHER]}
         self.assertEqual(broken_by("lookup", {"in": ["E1"]}, 200, reply), {Promise.EXACT})

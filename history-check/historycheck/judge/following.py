@@ -45,6 +45,9 @@ def _judge_answer(read: Call, changes: list[Call], verdict: Verdict) -> None:
     if read.kind == "lookup":
         column = ALL_COLUMNS.index(read.note["column"])
         rows = [row for row in rows if row[column] in read.request["in"]]
+    if read.note.get("covered"):
+        fetches = read.reply["stats"]["data_reads"]
+        verdict.require(Promise.INDEX_ANSWERS, fetches == 0, read, "made", fetches, "fetches")
     expected = Counter(rows)
     found: Counter[Row] = Counter(read.reply["rows"])
     promise = Promise.EXACT if read.kind == "lookup" else Promise.DURABLE
@@ -55,7 +58,7 @@ def _may_read(read: Call, changes: list[Call]) -> list[Call]:
     """The changes that made a snapshot current which this read may see."""
     if "snapshot_id" in read.request:
         return [change for change in changes if change.reply["snapshot_id"] == read.request["snapshot_id"]]
-    acknowledged = sum(change.end <= read.start for change in changes)
+    acknowledged = sum(change.end <= read.start - read.request.get("max_lag_ms", 0) / 1000 for change in changes)
     return [change for change in changes[max(0, acknowledged - 1) :] if change.start <= read.end]
 
 

@@ -43,6 +43,7 @@ class Follower:
         self._ancestry: list[tuple[int, dict[str, _Stored]]] = []
         self._snapshots: list[int] = []
         self._versions = 0
+        self._covering: set[str] = set()
         self._indexes: dict[str, str] = {}
 
     def create(self) -> None:
@@ -117,6 +118,8 @@ class Follower:
             client.insist("create_index", {"name": note["index"], "columns": [column], **manner}, note)
             while client.insist("status", {"wait_ms": 1000}, note).reply.get("state") == "building":
                 pass
+            if "include" in manner:
+                self._covering.add(note["index"])
             old, self._indexes[column] = self._indexes.get(column), note["index"]
             if old:
                 client.insist("drop", {}, {"index": old})
@@ -126,9 +129,13 @@ class Follower:
             request: Json = {}
             if client.random.random() < 0.3:
                 request["snapshot_id"] = client.random.choice(self._snapshots[-8:])
+            elif client.random.random() < 0.3:
+                request["max_lag_ms"] = client.random.choice([200, 2000])
             column = client.random.choice(["id", "id", "postcode", "postcode", None])
             if column in self._indexes:
                 request["in"] = client.random.sample(_IDS, 20) if column == "id" else ["E1"]
-                client.call("lookup", request, {"index": self._indexes[column], "column": column}, server)
+                index = self._indexes[column]
+                note = {"index": index, "column": column, "covered": index in self._covering}
+                client.call("lookup", request, note, server)
             else:
                 client.call("scan", request, {}, server)
