@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Divides the workers' slots among the lanes, and so chooses a worker's next task. Guarded by the board. */
 final class Shares {
     /**
-     * A worker's slots share its cores and its network, so a build's last tasks end sooner when spread evenly. Those that
+     * A worker's slots share its cores and its network, so a build's last tasks, and a round of settling, end sooner when spread evenly. Those that
      * the emptier workers have not taken by the next review go to any.
      */
     enum Spread {
@@ -71,7 +71,7 @@ final class Shares {
                 : List.of(Lane.QUICK, Lane.READ, Lane.BUILD, Lane.UPKEEP)) {
             if (queue(lane).waiting() > 0
                     && seat.hasRoom(lane)
-                    && !(lane == Lane.BUILD && spread == Spread.EVEN && hasItsShare(seat))
+                    && !(spread == Spread.EVEN && hasItsShare(seat, lane))
                     && queue(lane).take(table -> mayRun(lane, table), suits) instanceof Ticket ticket) {
                 return ticket;
             }
@@ -103,10 +103,12 @@ final class Shares {
         return Math.ceilDiv(slots * count, 10);
     }
 
-    private boolean hasItsShare(WorkerState seat) {
-        long tasks = queue(Lane.BUILD).running()
-                + queue(Lane.UPKEEP).running()
-                + queue(Lane.BUILD).waiting();
-        return seat.busySlots() * slots >= tasks * seat.slots;
+    private boolean hasItsShare(WorkerState seat, Lane lane) {
+        long tasks = queue(lane).running() + queue(lane).waiting();
+        return switch (lane) {
+            case BUILD -> seat.busySlots() * slots >= (tasks + queue(Lane.UPKEEP).running()) * seat.slots;
+            case QUICK -> seat.running(lane) * slots >= tasks * seat.slots;
+            case READ, UPKEEP -> false;
+        };
     }
 }

@@ -46,10 +46,10 @@ final class WorkerState {
     boolean hasRoom(Lane lane) {
         return lane.takesSlot()
                 ? busySlots() < slots
-                : leases.values().stream()
-                                .filter(lease -> lease.ticket().group.lane == lane)
-                                .count()
-                        < Math.max(LEAST_QUICK_TASKS, slots);
+                : running(lane) < Math.max(LEAST_QUICK_TASKS, slots); }
+
+    long running(Lane lane) {
+        return leases.values().stream().filter(lease -> lease.ticket().group.lane == lane).count();
     }
 
     long busySlots() {

@@ -76,6 +76,15 @@ class TaskBoardTest {
     }
 
     @Test
+    void quickTasksAreSpreadOverTheWorkers() {
+        List.of("first", "second", "absent").forEach(this::poll);
+        submit(Lane.QUICK, 6);
+        assertThat(poll("first")).hasSize(2);
+        assertThat(poll("second")).hasSize(2);
+        assertThat(board.queued(Lane.QUICK)).isEqualTo(2);
+    }
+
+    @Test
     void aBuildDoesNotTakeUpkeepsSlotsWhileTheTailIsOverlong() {
         board.noteBehind("");
         submit(Lane.BUILD, 20);
