@@ -1,5 +1,7 @@
 package io.tidemark.store.health;
 
+import java.util.Comparator;
+
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
@@ -20,10 +22,16 @@ public final class ClusterHealth implements StoreHealth {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterHealth.class);
     private static final int TIMES_SLOWER = 3;
     private static final Duration LEAST_DIFFERENCE = Duration.ofMillis(10);
+    
+    /** The others must carry the load. Passing over every busy store would send all of it to one, and make that the slowest. */
+    private static final int STORES_FOR_EACH_SLOW_ONE_PASSED_OVER = 3;
+
     private static final Duration QUICK = Duration.ofMillis(500);
     private static final Duration FIRST_REST = Duration.ofSeconds(3);
     private static final Duration LONGEST_REST = Duration.ofSeconds(30);
     private static final Duration PROBE_PAUSE = Duration.ofSeconds(1);
+
+    private static final Duration FAILING = Duration.ofNanos(Long.MAX_VALUE);
 
     private final Scheduler scheduler;
     private final List<Member> members = new ArrayList<>();
@@ -63,9 +71,7 @@ public final class ClusterHealth implements StoreHealth {
         }
         ObjectStore store = holder.apply(location);
         return members.stream()
-                .anyMatch(member -> member.store.equals(store)
-                        && member.limps()
-                        && member.peers.stream().anyMatch(peer -> !peer.limps()));
+                .anyMatch(member -> member.store.equals(store) && member.isPassedOver());
     }
 
     @Override
@@ -91,6 +97,10 @@ public final class ClusterHealth implements StoreHealth {
         private final boolean vital;
         private final List<Member> peers = new ArrayList<>();
         private volatile boolean limping;
+
+        /** While it limps, how long it last took. */
+        private volatile Duration slowness = Duration.ZERO;
+
         private boolean probing;
         private boolean reported;
         private long nextProbeNanos;
@@ -102,13 +112,30 @@ public final class ClusterHealth implements StoreHealth {
             this.vital = vital;
         }
 
+        boolean isPassedOver() {
+            if (!limps()) {
+                return false;
+            }
+            List<Member> limpers = peers.stream().filter(Member::limps).toList();
+            if (slowness.equals(FAILING)) {
+                return limpers.stream().filter(peer -> peer.slowness.equals(FAILING)).count() < peers.size();
+            }
+            Comparator<Member> bySlowness = Comparator.<Member, Duration>comparing(member -> member.slowness).thenComparing(members::indexOf);
+            long worse = limpers.stream().filter(peer -> bySlowness.compare(peer, this) > 0).count();
+            return limpers.size() < peers.size() && worse < Math.max(1, (peers.size() + 1) / STORES_FOR_EACH_SLOW_ONE_PASSED_OVER);
+        }
+
         synchronized boolean limps() {
             if (!limping && (store.hasStumbled() || lagsBehind())) {
+                slowness = store.hasStumbled() ? Outstanding.LATE : store.usualWrite().orElse(Duration.ZERO);
                 limping = true;
                 // A store may pass the probes and still fail real requests.
                 boolean relapse = scheduler.since(wellSinceNanos).compareTo(LONGEST_REST) < 0;
                 rest = relapse ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : FIRST_REST;
                 nextProbeNanos = scheduler.nanoTime() + rest.toNanos();
+            }
+            if (limping && store.isFailing()) {
+                slowness = FAILING;
             }
             if (limping && !probing && scheduler.nanoTime() - nextProbeNanos >= 0) {
                 probing = true;
@@ -136,12 +163,10 @@ public final class ClusterHealth implements StoreHealth {
             return now;
         }
 
+        /** Against the middle one of its peers, since among many some are always quick by chance. */
         private boolean lagsBehind() {
-            return store.usualWrite()
-                    .filter(own -> wellPeers()
-                            .flatMap(peer -> peer.usualWrite().stream())
-                            .anyMatch(other -> isFarSlower(own, other)))
-                    .isPresent();
+            List<Duration> others = wellPeers().flatMap(peer -> peer.usualWrite().stream()).sorted().toList();
+            return !others.isEmpty() && store.usualWrite().filter(own -> isFarSlower(own, others.get((others.size() - 1) / 2))).isPresent();
         }
 
         private Stream<WatchedStore> wellPeers() {
@@ -149,7 +174,9 @@ public final class ClusterHealth implements StoreHealth {
         }
 
         private boolean isWell() {
-            return store.probe()
+            Optional<Duration> time = store.probe();
+            slowness = time.orElse(FAILING);
+            return time
                     .filter(own -> own.compareTo(Outstanding.LATE) < 0)
                     .filter(own -> wellPeers()
                             .findFirst()

@@ -76,6 +76,11 @@ final class Outstanding {
         return requests.stream().anyMatch(Request::bad);
     }
 
+    synchronized boolean failsOrIsSilent() {
+        return requests.stream().noneMatch(request -> request.answered)
+                && requests.stream().anyMatch(request -> request.failure != null || request.age().compareTo(LASTING) >= 0);
+    }
+
     synchronized Optional<Trouble> lastingTrouble() {
         List<Request> bad = requests.stream().filter(Request::bad).toList();
         if (bad.size() < 2 || scheduler.since(bad.get(0).startNanos).compareTo(LASTING) < 0) {

@@ -118,6 +118,10 @@ public final class WatchedStore extends ForwardingStore {
         return kinds().anyMatch(Outstanding::anyBad);
     }
 
+    boolean isFailing() {
+        return kinds().anyMatch(Outstanding::failsOrIsSilent);
+    }
+
     Optional<Outstanding.Trouble> lastingTrouble() {
         return kinds().flatMap(kind -> kind.lastingTrouble().stream())
                 .max(Comparator.comparing(Outstanding.Trouble::failing));
