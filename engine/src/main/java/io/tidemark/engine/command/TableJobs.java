@@ -1,5 +1,8 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.job.RoundGaps;
+import java.util.concurrent.CompletableFuture;
+
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
@@ -58,9 +61,10 @@ public final class TableJobs {
         this.keyIndexing = new KeyIndexing(term, builds);
         this.unreadable = new UnreadableFiles(term);
         this.digests = new Digests(term);
-        this.settling = new Settling(term, unreadable, keyIndexing);
+        RoundGaps gaps = new RoundGaps(term);
+ this.settling = new Settling(term, unreadable, keyIndexing, gaps);
         this.folding = new Folding(term, unreadable);
-        this.compaction = new Compaction(term, unreadable);
+        this.compaction = new Compaction(term, unreadable, gaps);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
         this.smallFiles = new SmallFiles(term);
@@ -158,7 +162,8 @@ public final class TableJobs {
 
     private void compactInBackground() {
         compactRounds.run(() -> {
-            smallFiles.noteRound();
+            boolean hurried = smallFiles.worthARound();
+ smallFiles.noteRound();
             if (term.state().following() != null) {
                 return;
             }
@@ -171,8 +176,13 @@ public final class TableJobs {
                     lifetime.attempt("Settling", settling::tidy);
                 });
             }
-            lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND));
-            compaction.round(Effort.BACKGROUND);
+            // A term may be too short for one after the other, so what an earlier round has folded is joined meanwhile.
+            CompletableFuture<?> folded = term.scheduler().start(() -> lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND)));
+            boolean joined = hurried && compaction.joinFolded();
+            term.scheduler().await(folded);
+            if (!joined) {
+                compaction.round(Effort.BACKGROUND);
+            }
         });
     }
 

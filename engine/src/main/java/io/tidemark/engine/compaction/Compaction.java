@@ -1,5 +1,7 @@
 package io.tidemark.engine.compaction;
 
+import io.tidemark.engine.job.RoundGaps;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
@@ -33,17 +35,29 @@ import java.util.concurrent.CompletableFuture;
 public final class Compaction {
     private final Term term;
     private final UnreadableFiles unreadable;
+ private final RoundGaps gaps;
 
-    public Compaction(Term term, UnreadableFiles unreadable) {
+    public Compaction(Term term, UnreadableFiles unreadable, RoundGaps gaps) {
+ this.gaps = gaps;
         this.term = term;
         this.unreadable = unreadable;
     }
 
     public void round(Effort effort) {
-        unreadable.passOver(() -> attempt(effort));
+        unreadable.passOver(() -> attempt(effort, Long.MAX_VALUE));
     }
 
-    private List<List<DataFile>> choose(TableState state, Effort effort) {
+    /** Joins the small files that folding has already been through, and returns false if there are none. */
+    public boolean joinFolded() {
+        long lastFileId = SmallFiles.of(term).filter(file -> file.foldedThrough() >= file.addedAt()).mapToLong(DataFile::id).findFirst().orElse(-1);
+        if (choose(term.state(), Effort.BACKGROUND, lastFileId).isEmpty()) {
+            return false;
+        }
+        unreadable.passOver(() -> attempt(Effort.BACKGROUND, lastFileId));
+        return true;
+    }
+
+    private List<List<DataFile>> choose(TableState state, Effort effort, long lastFileId) {
         Map<ParquetSource, String> misread = effort == Effort.PURGE
                 ? new MisreadFiles(
                                 term.node().parquet(),
@@ -54,24 +68,23 @@ public final class Compaction {
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
                 .choose(
-                        file -> !unreadable.has(file),
+                        file -> file.id() <= lastFileId && !unreadable.has(file),
                         file -> misread.containsKey(file.source()),
                         Math.max(1, term.board().slots()));
     }
 
-    private void attempt(Effort effort) {
-        if (choose(term.state(), effort).isEmpty()) {
+    private void attempt(Effort effort, long lastFileId) { if (choose(term.state(), effort, lastFileId).isEmpty()) {
             return;
         }
         try (Job job = Job.pinned(term, Pin.Kind.REWRITE, effort.patience())) {
             TableSpec table = job.snapshot().spec();
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
             TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
-            CompletableFuture<?>[] groups = choose(job.snapshot(), effort).stream()
+            CompletableFuture<?>[] groups = choose(job.snapshot(), effort, lastFileId).stream()
                     .map(inputs -> job.run(
                                     new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
                             .thenCompose(written -> withLaterIndexes(job, written, additions))
-                            .thenCompose(written -> term.scheduler().fork(() -> swap(job, inputs, written, effort))))
+                            .thenCompose(written -> term.scheduler().fork(() -> gaps.inGap(effort, () -> swap(job, inputs, written, effort)))))
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));

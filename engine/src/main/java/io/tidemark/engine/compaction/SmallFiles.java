@@ -1,5 +1,7 @@
 package io.tidemark.engine.compaction;
 
+import java.util.stream.Stream;
+
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
@@ -48,13 +50,15 @@ public final class SmallFiles {
     }
 
     private long count() {
-        TableState state = term.state();
-        long count = state.files().byId().descendingMap().values().stream()
-                .filter(file ->
-                        file.removedAt() == DataFile.NOT_REMOVED && CompactionPlan.joinable(file, term.settings()))
-                .limit(BACKLOG)
-                .count();
-        idsAtLastCount = state.files().nextId() - count;
+        long nextId = term.state().files().nextId();
+        long count = of(term).limit(BACKLOG).count();
+        idsAtLastCount = nextId - count;
         return count;
+    }
+
+    /** The newest first. */
+    static Stream<DataFile> of(Term term) {
+        return term.state().files().byId().descendingMap().values().stream()
+                .filter(file -> !file.removed() && CompactionPlan.joinable(file, term.settings()));
     }
 }

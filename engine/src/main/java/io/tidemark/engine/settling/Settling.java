@@ -1,5 +1,9 @@
 package io.tidemark.engine.settling;
 
+import io.tidemark.engine.job.RoundGaps;
+import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.Event;
+
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -38,38 +42,54 @@ public final class Settling {
     private static final int TASKS_OF_A_HUGE_TABLE = 256;
 
     private static final int ROUNDS_BEHIND = 3;
+ private static final int MOST_HALVINGS = 4;
 
     private final Term term;
     private final UnreadableFiles unreadable;
     private final Rounds rounds;
+ private final RoundGaps gaps;
     private final KeyIndexing keyIndexing;
     private final RangeOwners keepers;
     private volatile long lastRoundNanos;
 
-    /** A round is lost with its term, and terms may be short. So the first unasked one is small, and each success doubles the next. */
+    /** A round is lost with its term. So the first unasked one is smaller for each term that finished none, and a success doubles the next. */
     private volatile long provenKeys;
 
-    public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing) {
+    public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing, RoundGaps gaps) {
+ this.gaps = gaps;
         this.term = term;
         this.unreadable = unreadable;
         this.keyIndexing = keyIndexing;
         this.keepers = new RangeOwners(term);
         this.lastRoundNanos = term.scheduler().nanoTime();
         this.rounds = new Rounds(term, Duration.ZERO);
-        this.provenKeys = Math.ceilDiv(term.settings().taskRows(), 2);
+        this.provenKeys = Math.max(1, 2 * term.settings().taskRows() >> termsWithNoRound(term.state()));
+    }
+
+    private static long termsWithNoRound(TableState state) {
+        DeleteLog log = state.tail().log();
+        long lastRound = log.runs().isEmpty() ? log.through() : Math.max(log.through(), log.runs().lastKey());
+        long fences = state.history().tailMap(lastRound, false).values().stream()
+                .filter(event -> event.kind() == Event.Kind.FENCE)
+                .limit(MOST_HALVINGS + 1)
+                .count();
+        return Math.max(0, fences - 1);
     }
 
     /** Whether the tail holds more than its rounds should leave, or is half way to turning readers away. */
     public static boolean isBehind(TableState state, Settings settings) {
         long usual = IndexShare.usable(state) == null
                 ? ROUNDS_BEHIND * settings.settleKeys()
-                : longestIndexedRound(settings);
-        return state.tail().keyCount() >= Math.min(usual, settings.tailHeapKeys() / 2)
+                : Math.ceilDiv(longestIndexedRound(settings), 2); return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 
+    private static long mostKeysToWait(Settings settings) {
+        return settings.tailHeapKeys() / 2;
+    }
+
     private static long longestIndexedRound(Settings settings) {
-        return Math.ceilDiv(settings.settleKeys(), 4);
+        return Math.ceilDiv(settings.settleKeys(), 2);
     }
 
     /** Whether a round reads little beside its own keys. */
@@ -97,7 +117,7 @@ public final class Settling {
         }
         long keys = unsettledKeys(tail);
         int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
-        if (keys > Math.min(settings.tailHeapKeys() / 2, 2 * settings.settleKeys())) {
+        if (keys > Math.min(mostKeysToWait(settings), 2 * settings.settleKeys())) {
             return true;
         }
         if (quick()) {
@@ -122,9 +142,13 @@ public final class Settling {
             again = rounds.call(() -> due()
                     && roundUnlessIndexing()
                     && unsettledKeys(term.state().tail())
-                            > Math.min(
-                                    mostKeys(Effort.BACKGROUND), term.settings().tailHeapKeys() / 2));
+                            > Math.min(keysThatNeedNoPause(), mostKeysToWait(term.settings())));
         } while (again);
+    }
+
+    private long keysThatNeedNoPause() {
+        long most = mostKeys(Effort.BACKGROUND);
+        return quick() ? Math.min(most, term.settings().taskRows() / 2) : most;
     }
 
     /** A short round is soon done, and a takeover wastes little. One that reads the whole table had better be long. */
@@ -204,12 +228,12 @@ public final class Settling {
             LOG.debug("Settling waits for a worker");
         }
         lastRoundNanos = term.scheduler().nanoTime();
-        unreadable.passOver(() -> {
+        gaps.round(effort, () -> unreadable.passOver(() -> {
             boolean done;
             do {
                 done = attempt(effort);
             } while (!done);
-        });
+        }));
     }
 
     /** Returns false if it gave up reading the table's keys, because an index has come that makes this needless. */

@@ -113,6 +113,27 @@ class ClusterHealthTest {
     }
 
     @Test
+    void onlyTheSlowestThirdOfBusyStoresIsPassedOverButEveryOneThatFails() {
+        List<Shaky> six = Stream.generate(Shaky::new).limit(6).toList();
+        List<WatchedStore> uploads = six.stream().map(store -> new WatchedStore(store, clock, null)).toList();
+        StoreHealth ofSix = new ClusterHealth(clock, uploads, List.of(uploads), List.of(), name -> uploads.get(Integer.parseInt(name)));
+        List<String> names = List.of("0", "1", "2", "3", "4", "5");
+        for (int store = 0; store < 6; store++) {
+            six.get(store).millis = store < 4 ? 1100 + 100 * store : 5;
+            uploads.get(store).put("key", new byte[1]);
+        }
+        assertThat(names.stream().filter(ofSix::shouldPassOver)).containsExactly("2", "3");
+
+        for (int store = 0; store < 5; store++) {
+            six.get(store).full = true;
+            uploads.get(store).probe();
+        }
+        pass(4000);
+        ofSix.troubles();
+        assertThat(names.stream().filter(ofSix::shouldPassOver)).containsExactly("0", "1", "2", "3", "4");
+    }
+
+    @Test
     void aFullStoreAilsThoughItsReadsWorkAndCripplesOnlyIfNoOtherCanStandIn() {
         for (int store : List.of(0, 1)) {
             stores.get(store).full = true;
