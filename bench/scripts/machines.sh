@@ -67,7 +67,7 @@ case $part in
     ;;
   server) run_node "$steady" "$@" ;;
   worker)
-    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -Xmn$((64 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -XX:NewSize=$((64 * $(nproc)))m -XX:MaxNewSize=$((384 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
     ;;
   generate | stores)
     TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" "$@"
