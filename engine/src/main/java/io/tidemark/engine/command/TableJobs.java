@@ -1,8 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.job.RoundGaps;
-import java.util.concurrent.CompletableFuture;
-
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
@@ -13,6 +10,7 @@ import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -28,6 +26,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
 public final class TableJobs {
@@ -62,7 +61,7 @@ public final class TableJobs {
         this.unreadable = new UnreadableFiles(term);
         this.digests = new Digests(term);
         RoundGaps gaps = new RoundGaps(term);
- this.settling = new Settling(term, unreadable, keyIndexing, gaps);
+        this.settling = new Settling(term, unreadable, keyIndexing, gaps);
         this.folding = new Folding(term, unreadable);
         this.compaction = new Compaction(term, unreadable, gaps);
         this.cleanup = new Cleanup(term, indexes);
@@ -163,7 +162,7 @@ public final class TableJobs {
     private void compactInBackground() {
         compactRounds.run(() -> {
             boolean hurried = smallFiles.worthARound();
- smallFiles.noteRound();
+            smallFiles.noteRound();
             if (term.state().following() != null) {
                 return;
             }
@@ -177,7 +176,10 @@ public final class TableJobs {
                 });
             }
             // A term may be too short for one after the other, so what an earlier round has folded is joined meanwhile.
-            CompletableFuture<?> folded = term.scheduler().start(() -> lifetime.attempt("Folding", () -> folding.review(Effort.BACKGROUND)));
+            CompletableFuture<?> folded = term.scheduler()
+                    .start(() -> lifetime.attempt(
+                            "Folding",
+                            hurried ? folding::reviewForSmallFiles : () -> folding.review(Effort.BACKGROUND)));
             boolean joined = hurried && compaction.joinFolded();
             term.scheduler().await(folded);
             if (!joined) {

@@ -1,12 +1,11 @@
 package io.tidemark.engine.compaction;
 
-import io.tidemark.engine.job.RoundGaps;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.liveness.LoggedDeletes;
@@ -35,10 +34,10 @@ import java.util.concurrent.CompletableFuture;
 public final class Compaction {
     private final Term term;
     private final UnreadableFiles unreadable;
- private final RoundGaps gaps;
+    private final RoundGaps gaps;
 
     public Compaction(Term term, UnreadableFiles unreadable, RoundGaps gaps) {
- this.gaps = gaps;
+        this.gaps = gaps;
         this.term = term;
         this.unreadable = unreadable;
     }
@@ -49,7 +48,11 @@ public final class Compaction {
 
     /** Joins the small files that folding has already been through, and returns false if there are none. */
     public boolean joinFolded() {
-        long lastFileId = SmallFiles.of(term).filter(file -> file.foldedThrough() >= file.addedAt()).mapToLong(DataFile::id).findFirst().orElse(-1);
+        long lastFileId = SmallFiles.of(term)
+                .filter(file -> file.foldedThrough() >= file.addedAt())
+                .mapToLong(DataFile::id)
+                .findFirst()
+                .orElse(-1);
         if (choose(term.state(), Effort.BACKGROUND, lastFileId).isEmpty()) {
             return false;
         }
@@ -73,7 +76,8 @@ public final class Compaction {
                         Math.max(1, term.board().slots()));
     }
 
-    private void attempt(Effort effort, long lastFileId) { if (choose(term.state(), effort, lastFileId).isEmpty()) {
+    private void attempt(Effort effort, long lastFileId) {
+        if (choose(term.state(), effort, lastFileId).isEmpty()) {
             return;
         }
         try (Job job = Job.pinned(term, Pin.Kind.REWRITE, effort.patience())) {
@@ -84,7 +88,8 @@ public final class Compaction {
                     .map(inputs -> job.run(
                                     new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
                             .thenCompose(written -> withLaterIndexes(job, written, additions))
-                            .thenCompose(written -> term.scheduler().fork(() -> gaps.inGap(effort, () -> swap(job, inputs, written, effort)))))
+                            .thenCompose(written -> term.scheduler()
+                                    .fork(() -> gaps.inGap(effort, () -> swap(job, inputs, written, effort)))))
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));

@@ -1,10 +1,9 @@
 package io.tidemark.engine.compaction;
 
-import java.util.stream.Stream;
-
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import java.util.stream.Stream;
 
 /** Watches how many files wait to be joined. A large lookup opens each of them, and so does every build. */
 public final class SmallFiles {

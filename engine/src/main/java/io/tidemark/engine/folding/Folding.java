@@ -2,6 +2,7 @@ package io.tidemark.engine.folding;
 
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.compaction.CompactionPlan;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Keeps the delete log short. Its newest runs are merged as they come. A review merges further, drops what is no longer
@@ -32,6 +34,7 @@ import java.util.TreeMap;
  */
 public final class Folding {
     private static final int RUNS_PER_MERGE = 4;
+    private static final int EARLY_REVIEWS_PER_USUAL_ONE = 8;
     private static final int GROWTH_OF_NEW_RUNS = 2;
     private static final int GROWTH_OF_REVIEWED_RUNS = 4;
 
@@ -78,6 +81,18 @@ public final class Folding {
 
     /** One that somebody waits for folds every delete. */
     public void review(Effort effort) {
+        review(effort, _ -> true);
+    }
+
+    /** For a review that small files have brought forward. Folding a large file reads all its keys, so it keeps its usual pace. */
+    public void reviewForSmallFiles() {
+        review(
+                Effort.BACKGROUND,
+                id -> (term.state().file(id) instanceof DataFile file && CompactionPlan.joinable(file, term.settings()))
+                        || term.scheduler().random().nextInt(EARLY_REVIEWS_PER_USUAL_ONE) == 0);
+    }
+
+    private void review(Effort effort, Predicate<Long> wanted) {
         reviews.run(() -> {
             long oldEnough = term.scheduler().nowMillis()
                     - term.state().header().retention().eraseSeconds() * 1000 / FOLDS_PER_ERASURE;
@@ -89,7 +104,7 @@ public final class Folding {
             try {
                 long through = merges.call(() -> inReview = term.state().instant());
                 List<Long> worthFolding = merge(through, all, effort);
-                fold(worthFolding, effort);
+                fold(all ? worthFolding : worthFolding.stream().filter(wanted).toList(), effort);
                 if (all && !worthFolding.isEmpty()) {
                     merge(through, true, effort);
                 }

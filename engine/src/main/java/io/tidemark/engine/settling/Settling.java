@@ -1,18 +1,17 @@
 package io.tidemark.engine.settling;
 
-import io.tidemark.engine.job.RoundGaps;
-import io.tidemark.timeline.state.DeleteLog;
-import io.tidemark.timeline.state.Event;
-
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -42,12 +41,12 @@ public final class Settling {
     private static final int TASKS_OF_A_HUGE_TABLE = 256;
 
     private static final int ROUNDS_BEHIND = 3;
- private static final int MOST_HALVINGS = 4;
+    private static final int MOST_HALVINGS = 4;
 
     private final Term term;
     private final UnreadableFiles unreadable;
     private final Rounds rounds;
- private final RoundGaps gaps;
+    private final RoundGaps gaps;
     private final KeyIndexing keyIndexing;
     private final RangeOwners keepers;
     private volatile long lastRoundNanos;
@@ -56,7 +55,7 @@ public final class Settling {
     private volatile long provenKeys;
 
     public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing, RoundGaps gaps) {
- this.gaps = gaps;
+        this.gaps = gaps;
         this.term = term;
         this.unreadable = unreadable;
         this.keyIndexing = keyIndexing;
@@ -68,7 +67,9 @@ public final class Settling {
 
     private static long termsWithNoRound(TableState state) {
         DeleteLog log = state.tail().log();
-        long lastRound = log.runs().isEmpty() ? log.through() : Math.max(log.through(), log.runs().lastKey());
+        long lastRound = log.runs().isEmpty()
+                ? log.through()
+                : Math.max(log.through(), log.runs().lastKey());
         long fences = state.history().tailMap(lastRound, false).values().stream()
                 .filter(event -> event.kind() == Event.Kind.FENCE)
                 .limit(MOST_HALVINGS + 1)
@@ -80,7 +81,8 @@ public final class Settling {
     public static boolean isBehind(TableState state, Settings settings) {
         long usual = IndexShare.usable(state) == null
                 ? ROUNDS_BEHIND * settings.settleKeys()
-                : Math.ceilDiv(longestIndexedRound(settings), 2); return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
+                : Math.ceilDiv(longestIndexedRound(settings), 2);
+        return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 
@@ -228,12 +230,14 @@ public final class Settling {
             LOG.debug("Settling waits for a worker");
         }
         lastRoundNanos = term.scheduler().nanoTime();
-        gaps.round(effort, () -> unreadable.passOver(() -> {
-            boolean done;
-            do {
-                done = attempt(effort);
-            } while (!done);
-        }));
+        gaps.round(
+                effort,
+                () -> unreadable.passOver(() -> {
+                    boolean done;
+                    do {
+                        done = attempt(effort);
+                    } while (!done);
+                }));
     }
 
     /** Returns false if it gave up reading the table's keys, because an index has come that makes this needless. */

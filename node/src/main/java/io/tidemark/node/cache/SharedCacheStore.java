@@ -13,7 +13,6 @@ import io.tidemark.store.Excerpt;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +38,6 @@ public final class SharedCacheStore extends ForwardingStore {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(250);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final int PROBES_PER_LISTING = 5;
-    /** Larger reads cost the store little for each byte. */
-    private static final long MAX_EXCERPT_BYTES = 4 << 20;
 
     private static final int PARALLELISM_WHEN_COLD = 384;
     private static final double MISS_SMOOTHING = 1.0 / 32;
@@ -81,7 +77,8 @@ public final class SharedCacheStore extends ForwardingStore {
             String location = excerpt.extent().location();
             boolean allowed =
                     Locations.isUri(location) ? imports.allows(location) : location.startsWith(TablePaths.ALL);
-            return Smile.write(new Found(allowed && small(excerpt) ? disk.read(excerpt) : noneOf(excerpt)));
+            return Smile.write(
+                    new Found(allowed && CachedParts.worthCaching(excerpt) ? disk.read(excerpt) : noneOf(excerpt)));
         });
     }
 
@@ -91,7 +88,7 @@ public final class SharedCacheStore extends ForwardingStore {
         boolean missed = cached.stream().anyMatch(Objects::isNull);
         missRate += ((missed ? 1 : 0) - missRate) * MISS_SMOOTHING;
         // A large read takes long on any store, so the gate would misjudge it.
-        if (!missed || !small(excerpt)) {
+        if (!missed || !CachedParts.worthCaching(excerpt)) {
             return withRest(excerpt, cached, scheduler);
         }
         MissGate gate = gateOf(excerpt, scheduler);
@@ -131,19 +128,17 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {
-        Excerpt missing = lacking(excerpt, cached);
+        CachedParts parts = new CachedParts(excerpt, cached);
         long startNanos = scheduler.nanoTime();
-        Iterator<ByteBuffer> read = inner.readParts(missing, scheduler).iterator();
-        if (!missing.parts().isEmpty() && small(excerpt)) {
+        List<ByteBuffer> all = parts.completeFrom(inner, scheduler);
+        if (!parts.missing().parts().isEmpty() && CachedParts.worthCaching(excerpt)) {
             gateOf(excerpt, scheduler).took(scheduler.since(startNanos));
         }
-        return cached.stream()
-                .map(bytes -> bytes != null ? ByteBuffer.wrap(bytes) : read.next())
-                .toList();
+        return all;
     }
 
     private List<byte @Nullable []> cached(Excerpt excerpt, Scheduler scheduler) {
-        if (!small(excerpt)) {
+        if (!CachedParts.worthCaching(excerpt)) {
             return noneOf(excerpt);
         }
         Optional<String> keeper = peers.keeperOf(excerpt.extent().location());
@@ -152,7 +147,7 @@ public final class SharedCacheStore extends ForwardingStore {
         }
         List<byte @Nullable []> copies = disk.readCopies(
                 excerpt, block -> ask(keeper.get(), block, scheduler).getFirst());
-        Excerpt missing = lacking(excerpt, copies);
+        Excerpt missing = new CachedParts(excerpt, copies).missing();
         if (missing.parts().isEmpty()) {
             return copies;
         }
@@ -169,18 +164,6 @@ public final class SharedCacheStore extends ForwardingStore {
             peers.markSilent(keeper);
             return noneOf(excerpt);
         }
-    }
-
-    private static Excerpt lacking(Excerpt excerpt, List<byte @Nullable []> found) {
-        return excerpt.withParts(IntStream.range(0, found.size())
-                .filter(i -> found.get(i) == null)
-                .mapToObj(excerpt.parts()::get)
-                .toList());
-    }
-
-    private static boolean small(Excerpt excerpt) {
-        return !excerpt.parts().isEmpty()
-                && excerpt.parts().stream().mapToDouble(Slice::length).sum() <= MAX_EXCERPT_BYTES;
     }
 
     private static List<byte @Nullable []> noneOf(Excerpt excerpt) {

@@ -1,12 +1,11 @@
 package io.tidemark.store.health;
 
-import java.util.Comparator;
-
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,7 +21,7 @@ public final class ClusterHealth implements StoreHealth {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterHealth.class);
     private static final int TIMES_SLOWER = 3;
     private static final Duration LEAST_DIFFERENCE = Duration.ofMillis(10);
-    
+
     /** The others must carry the load. Passing over every busy store would send all of it to one, and make that the slowest. */
     private static final int STORES_FOR_EACH_SLOW_ONE_PASSED_OVER = 3;
 
@@ -70,8 +69,7 @@ public final class ClusterHealth implements StoreHealth {
             return false;
         }
         ObjectStore store = holder.apply(location);
-        return members.stream()
-                .anyMatch(member -> member.store.equals(store) && member.isPassedOver());
+        return members.stream().anyMatch(member -> member.store.equals(store) && member.isPassedOver());
     }
 
     @Override
@@ -118,16 +116,25 @@ public final class ClusterHealth implements StoreHealth {
             }
             List<Member> limpers = peers.stream().filter(Member::limps).toList();
             if (slowness.equals(FAILING)) {
-                return limpers.stream().filter(peer -> peer.slowness.equals(FAILING)).count() < peers.size();
+                return limpers.stream()
+                                .filter(peer -> peer.slowness.equals(FAILING))
+                                .count()
+                        < peers.size();
             }
-            Comparator<Member> bySlowness = Comparator.<Member, Duration>comparing(member -> member.slowness).thenComparing(members::indexOf);
-            long worse = limpers.stream().filter(peer -> bySlowness.compare(peer, this) > 0).count();
-            return limpers.size() < peers.size() && worse < Math.max(1, (peers.size() + 1) / STORES_FOR_EACH_SLOW_ONE_PASSED_OVER);
+            Comparator<Member> bySlowness = Comparator.<Member, Duration>comparing(member -> member.slowness)
+                    .thenComparing(members::indexOf);
+            long worse = limpers.stream()
+                    .filter(peer -> bySlowness.compare(peer, this) > 0)
+                    .count();
+            return limpers.size() < peers.size()
+                    && worse < Math.max(1, (peers.size() + 1) / STORES_FOR_EACH_SLOW_ONE_PASSED_OVER);
         }
 
         synchronized boolean limps() {
             if (!limping && (store.hasStumbled() || lagsBehind())) {
-                slowness = store.hasStumbled() ? Outstanding.LATE : store.usualWrite().orElse(Duration.ZERO);
+                slowness = store.hasStumbled()
+                        ? Outstanding.LATE
+                        : store.usualWrite().orElse(Duration.ZERO);
                 limping = true;
                 // A store may pass the probes and still fail real requests.
                 boolean relapse = scheduler.since(wellSinceNanos).compareTo(LONGEST_REST) < 0;
@@ -165,8 +172,14 @@ public final class ClusterHealth implements StoreHealth {
 
         /** Against the middle one of its peers, since among many some are always quick by chance. */
         private boolean lagsBehind() {
-            List<Duration> others = wellPeers().flatMap(peer -> peer.usualWrite().stream()).sorted().toList();
-            return !others.isEmpty() && store.usualWrite().filter(own -> isFarSlower(own, others.get((others.size() - 1) / 2))).isPresent();
+            List<Duration> others = wellPeers()
+                    .flatMap(peer -> peer.usualWrite().stream())
+                    .sorted()
+                    .toList();
+            return !others.isEmpty()
+                    && store.usualWrite()
+                            .filter(own -> isFarSlower(own, others.get((others.size() - 1) / 2)))
+                            .isPresent();
         }
 
         private Stream<WatchedStore> wellPeers() {
@@ -176,8 +189,7 @@ public final class ClusterHealth implements StoreHealth {
         private boolean isWell() {
             Optional<Duration> time = store.probe();
             slowness = time.orElse(FAILING);
-            return time
-                    .filter(own -> own.compareTo(Outstanding.LATE) < 0)
+            return time.filter(own -> own.compareTo(Outstanding.LATE) < 0)
                     .filter(own -> wellPeers()
                             .findFirst()
                             .flatMap(WatchedStore::probe)

@@ -78,7 +78,9 @@ final class Outstanding {
 
     synchronized boolean failsOrIsSilent() {
         return requests.stream().noneMatch(request -> request.answered)
-                && requests.stream().anyMatch(request -> request.failure != null || request.age().compareTo(LASTING) >= 0);
+                && requests.stream()
+                        .anyMatch(request ->
+                                request.failure != null || request.age().compareTo(LASTING) >= 0);
     }
 
     synchronized Optional<Trouble> lastingTrouble() {

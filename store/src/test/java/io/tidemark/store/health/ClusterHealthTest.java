@@ -115,8 +115,10 @@ class ClusterHealthTest {
     @Test
     void onlyTheSlowestThirdOfBusyStoresIsPassedOverButEveryOneThatFails() {
         List<Shaky> six = Stream.generate(Shaky::new).limit(6).toList();
-        List<WatchedStore> uploads = six.stream().map(store -> new WatchedStore(store, clock, null)).toList();
-        StoreHealth ofSix = new ClusterHealth(clock, uploads, List.of(uploads), List.of(), name -> uploads.get(Integer.parseInt(name)));
+        List<WatchedStore> uploads =
+                six.stream().map(store -> new WatchedStore(store, clock, null)).toList();
+        StoreHealth ofSix = new ClusterHealth(
+                clock, uploads, List.of(uploads), List.of(), name -> uploads.get(Integer.parseInt(name)));
         List<String> names = List.of("0", "1", "2", "3", "4", "5");
         for (int store = 0; store < 6; store++) {
             six.get(store).millis = store < 4 ? 1100 + 100 * store : 5;

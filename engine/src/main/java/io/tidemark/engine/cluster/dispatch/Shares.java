@@ -106,7 +106,8 @@ final class Shares {
     private boolean hasItsShare(WorkerState seat, Lane lane) {
         long tasks = queue(lane).running() + queue(lane).waiting();
         return switch (lane) {
-            case BUILD -> seat.busySlots() * slots >= (tasks + queue(Lane.UPKEEP).running()) * seat.slots;
+            case BUILD ->
+                seat.busySlots() * slots >= (tasks + queue(Lane.UPKEEP).running()) * seat.slots;
             case QUICK -> seat.running(lane) * slots >= tasks * seat.slots;
             case READ, UPKEEP -> false;
         };

@@ -44,12 +44,13 @@ final class WorkerState {
     }
 
     boolean hasRoom(Lane lane) {
-        return lane.takesSlot()
-                ? busySlots() < slots
-                : running(lane) < Math.max(LEAST_QUICK_TASKS, slots); }
+        return lane.takesSlot() ? busySlots() < slots : running(lane) < Math.max(LEAST_QUICK_TASKS, slots);
+    }
 
     long running(Lane lane) {
-        return leases.values().stream().filter(lease -> lease.ticket().group.lane == lane).count();
+        return leases.values().stream()
+                .filter(lease -> lease.ticket().group.lane == lane)
+                .count();
     }
 
     long busySlots() {
