@@ -1,13 +1,17 @@
 package io.tidemark.engine.verify;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,22 +34,36 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
     }
 
     Found take(Readers readers, Liveness liveness, int parallelism) {
-        long deadRows = liveness.vectors(files).stream()
+        Fingerprints found = Fingerprints.of(files.size());
+        List<Integer> places = IntStream.range(0, files.size()).boxed().toList();
+        long deadRows = liveness
+                .vectors(
+                        files,
+                        checks -> readers.scheduler().map(places, parallelism, place -> {
+                            readers.scheduler().betweenSteps();
+                            found.addAll(read(readers, checks.get(place)), place);
+                            return place;
+                        }))
+                .stream()
                 .mapToLong(vector -> vector.deadAt(log.through()).getLongCardinality())
                 .sum();
-        Fingerprints found = Fingerprints.of(files.size());
-        readers.scheduler().map(IntStream.range(0, files.size()).boxed().toList(), parallelism, place -> {
-            readers.scheduler().betweenSteps();
-            Fingerprints ofFile = Fingerprints.of(1);
-            readers.forEachEntry(
-                    files.get(place),
-                    index,
-                    (position, bytes, start, end) ->
-                            ofFile.add(0, 1, Fingerprints.of(KeyHash.of(bytes, start, end), position)));
-            found.addAll(ofFile, place);
-            return place;
-        });
         return new Found(found, files.stream().mapToLong(DataFile::rows).sum() - deadRows);
+    }
+
+    /** Where the entries are the record keys, they also decide the deletes in doubt, which spares a second read of the file. */
+    private Fingerprints read(Readers readers, FileCheck check) {
+        BitSet doubted = new BitSet();
+        if (!index.covering() && index.columns().equals(keyColumns)) {
+            Arrays.stream(check.inDoubt()).forEach(doubted::set);
+        }
+        Fingerprints ofFile = Fingerprints.of(1);
+        readers.forEachEntry(check.file(), index, (position, bytes, start, end) -> {
+            ofFile.add(0, 1, Fingerprints.of(KeyHash.of(bytes, start, end), position));
+            if (doubted.get(position)) {
+                check.decide(position, KeyDigest.of(bytes, start, end));
+            }
+        });
+        return ofFile;
     }
 
     @Override
