@@ -28,7 +28,11 @@ final class Batches {
     }
 
     static Batches toFetch(TableView view, long limit) {
-        return new Batches(limit, Lookup.FIRST_BATCH, address -> {
+        return toFetch(view, limit, Lookup.FIRST_BATCH);
+    }
+
+    static Batches toFetch(TableView view, long limit, int first) {
+        return new Batches(limit, first, address -> {
             DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
             return file.source().size() / file.rows();
         });

@@ -23,7 +23,7 @@ final class Lookup implements ReadAhead.Reads {
     private final CandidateFinder finder;
     private final RowFetcher fetcher;
     private final ReadTrace trace;
-    private final Batches batches;
+    private Batches batches;
     private long searchedThrough;
     private int windowSize;
     private long[] candidates = new long[0];
@@ -45,6 +45,15 @@ final class Lookup implements ReadAhead.Reads {
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
                 view.readers().scheduler(), Batches.AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
+    }
+
+    /** For a caller that has no use for the first row before the last, so each small batch would only cost a round trip. */
+    static Iterator<Row> allRows(
+            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+        Lookup lookup = new Lookup(view, finder, fetcher, trace, after, limit);
+        lookup.batches = Batches.toFetch(view, limit, FULL_BATCH);
+        lookup.windowSize = FIRST_WINDOW * WINDOW_GROWTH;
+        return new ReadAhead(view.readers().scheduler(), Batches.AHEAD, lookup);
     }
 
     /** For a lookup that needs few values or none, and has filled its first window. */

@@ -41,7 +41,12 @@ public final class TableReader {
     private static final int MOST_ROWS_PROBED = 1 << 16;
 
     private record Question(
-            IndexSpec index, KeyRanges ranges, PageToken start, List<Column> columns, LongPredicate files) {
+            IndexSpec index,
+            KeyRanges ranges,
+            PageToken start,
+            List<Column> columns,
+            LongPredicate files,
+            boolean takenWhole) {
         boolean needsNoValues() {
             return columns.isEmpty() && index.layout() == Layout.SORTED;
         }
@@ -188,22 +193,28 @@ public final class TableReader {
 
     /** {@code condition} is given the index's columns. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
-        return lookup(indexName, condition, _ -> true, options);
+        return lookup(indexName, condition, null, options);
     }
 
-    /** Only the rows of some files, by their ids. */
+    /** Only the rows of some files, by their ids, for a caller that takes them all before it goes on. */
     public Answer lookup(Probe probe, LongPredicate files, ReadOptions options) {
         return lookup(probe.index().name(), probe::conditionOn, files, options);
     }
 
     private Answer lookup(
-            String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
+            String indexName,
+            Function<List<Column>, Condition> condition,
+            @Nullable LongPredicate files,
+            ReadOptions options) {
         warmth.noteLookup();
         return begin(indexName, condition, files, options);
     }
 
     private Answer begin(
-            String indexName, Function<List<Column>, Condition> condition, LongPredicate files, ReadOptions options) {
+            String indexName,
+            Function<List<Column>, Condition> condition,
+            @Nullable LongPredicate files,
+            ReadOptions options) {
         KeptFetches fetches = new KeptFetches(readers);
         return new SpeculativeLookup(
                         source,
@@ -277,7 +288,7 @@ public final class TableReader {
             TableState state,
             String indexName,
             Function<List<Column>, Condition> condition,
-            LongPredicate files,
+            @Nullable LongPredicate files,
             ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
@@ -292,7 +303,7 @@ public final class TableReader {
                         && CoveredRows.possible(index, state.schema(), columns));
         PageToken start =
                 start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
-        return new Question(index, ranges, start, columns, files);
+        return new Question(index, ranges, start, columns, files == null ? _ -> true : files, files != null);
     }
 
     private Iterator<Row> rows(
@@ -305,7 +316,10 @@ public final class TableReader {
         }
         CandidateFinder finder = finder(view, question, trace);
         if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
-            return Lookup.rows(view, finder, fetcher(view, question, fetches, trace), trace, after, limit);
+            RowFetcher fetcher = fetcher(view, question, fetches, trace);
+            return question.takenWhole()
+                    ? Lookup.allRows(view, finder, fetcher, trace, after, limit)
+                    : Lookup.rows(view, finder, fetcher, trace, after, limit);
         }
         boolean unsettled = view.state().tail().unsettledBy(view.instant());
         AddressWindow first =

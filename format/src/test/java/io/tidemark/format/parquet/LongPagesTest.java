@@ -108,9 +108,10 @@ class LongPagesTest {
         assertThat(costOfText(openCold(), ROWS - 1)).isLessThan(450_000);
     }
 
-    @Test
-    void aChecksumStillCoversTheWholePageOnTheFirstFetch() throws IOException {
-        writeOnePage(CompressionCodecName.SNAPPY, true);
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPPY", "ZSTD"})
+    void aChecksumStillCoversTheWholePageOnTheFirstFetch(CompressionCodecName codec) throws IOException {
+        writeOnePage(codec, true);
         flippedByte = ROWS / 2 * PLAIN_BYTES / 2;
 
         assertThatThrownBy(() -> costOfText(openCold(), 0))

@@ -199,40 +199,49 @@ public final class FollowedTable {
                         state,
                         new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter))
                 .orElse(null);
-        Predicate<FileScanTask> mayMatch =
-                task -> inShare.test(task.file().location()) && (indexed == null || indexed.mayMatch(task));
-        List<FileScanTask> tasks = ofSource(request, scan, filter, mayMatch);
+        Predicate<Planned> mayMatch =
+                task -> inShare.test(task.file().location()) && (indexed == null || indexed.mayMatch(task.file()));
+        List<Planned> tasks = Json.read(
+                "plan request",
+                () -> ofSource(
+                        planning.context(), request, scan, forPruning(filter, scan.schema(), caseSensitive), mayMatch));
         if (indexed != null) {
-            indexed.keepOnly(tasks);
+            List<DataFile> files = tasks.stream().map(Planned::file).toList();
+            indexed.keepOnly(files);
             if (request.path("shares").asLong() == 1
-                    && indexed.copyRows(metadata, tasks).orElse(null) instanceof List<DataFile> copies) {
+                    && indexed.copyRows(metadata, files).orElse(null) instanceof List<DataFile> copies) {
                 return copies.stream()
                         .map(copy -> new Planned(copy, List.of(), true))
                         .toList();
             }
             indexed.dropDeadMatches();
         }
-        return tasks.stream()
-                .filter(mayMatch)
-                .map(task -> new Planned(task.file(), task.deletes(), false))
-                .toList();
+        return tasks.stream().filter(mayMatch).toList();
     }
 
-    private static List<FileScanTask> ofSource(
-            JsonNode request, TableScan scan, Expression filter, Predicate<FileScanTask> mayMatch) {
-        return Json.read("plan request", () -> {
-            TableScan filtered = scan.filter(forPruning(filter, scan.schema(), scan.isCaseSensitive()));
-            if (request.hasNonNull("stats-fields")) {
-                filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
-            }
-            List<FileScanTask> tasks = new ArrayList<>();
-            try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
-                CloseableIterable.filter(planned, mayMatch).forEach(tasks::add);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            return tasks;
-        });
+    private List<Planned> ofSource(
+            NodeContext context, JsonNode request, TableScan scan, Expression filter, Predicate<Planned> mayMatch) {
+        CachedManifests cached = new CachedManifests(context, state.paths(), metadata, sources.io());
+        TableScan filtered = scan.filter(filter);
+        if (request.hasNonNull("stats-fields")) {
+            filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
+        } else if (scan.schema().schemaId() == metadata.currentSchemaId() && cached.canPlan(scan.snapshot())) {
+            return cached.filesFor(scan.snapshot(), filter, scan.isCaseSensitive()).stream()
+                    .map(file -> new Planned(file, List.of(), false))
+                    .filter(mayMatch)
+                    .toList();
+        }
+        List<Planned> tasks = new ArrayList<>();
+        try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
+            CloseableIterable.filter(
+                            CloseableIterable.transform(
+                                    planned, task -> new Planned(task.file(), task.deletes(), false)),
+                            mayMatch)
+                    .forEach(tasks::add);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return tasks;
     }
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */

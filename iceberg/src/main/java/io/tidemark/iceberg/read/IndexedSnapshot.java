@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
@@ -88,13 +87,13 @@ final class IndexedSnapshot {
         }
     }
 
-    boolean mayMatch(FileScanTask task) {
-        return locations.contains(locationOf(task));
+    boolean mayMatch(DataFile file) {
+        return locations.contains(locationOf(file));
     }
 
     /** Takes in the source's own plan. A value that was too common to count may be rare in the files that are left. */
-    void keepOnly(List<FileScanTask> tasks) {
-        Set<String> planned = tasks.stream().map(this::locationOf).collect(Collectors.toSet());
+    void keepOnly(List<DataFile> files) {
+        Set<String> planned = files.stream().map(this::locationOf).collect(Collectors.toSet());
         Selection left = Selection.ofFiles(selection.files().stream()
                 .filter(id -> planned.contains(locationOf(id)))
                 .collect(Collectors.toCollection(TreeSet::new)));
@@ -119,9 +118,9 @@ final class IndexedSnapshot {
     }
 
     /**
-     * Files of just the matching rows of those tasks that it has kept, if that is better.
+     * Files of just the matching rows of those files that it has kept, if that is better.
      */
-    Optional<List<DataFile>> copyRows(TableMetadata metadata, List<FileScanTask> tasks) {
+    Optional<List<DataFile>> copyRows(TableMetadata metadata, List<DataFile> planned) {
         RowFiles rowFiles = planning.rowFiles();
         if (rowFiles == null
                 || isLocal(metadata.location())
@@ -129,7 +128,7 @@ final class IndexedSnapshot {
             return Optional.empty();
         }
         Map<String, DataFile> files = new HashMap<>();
-        tasks.forEach(task -> files.put(locationOf(task), task.file()));
+        planned.forEach(file -> files.put(locationOf(file), file));
 
         return NeededColumns.of(
                         query.request(),
@@ -200,8 +199,8 @@ final class IndexedSnapshot {
     }
 
     /** To follow a path's links takes longer than all else that a plan does for a file, and a location has none. */
-    private String locationOf(FileScanTask task) {
-        return locationsByPath.computeIfAbsent(task.file().location(), path -> {
+    private String locationOf(DataFile file) {
+        return locationsByPath.computeIfAbsent(file.location(), path -> {
             String uri = IcebergPaths.toUri(path);
             return mirrored.contains(uri) ? uri : sources.io().locate(path);
         });

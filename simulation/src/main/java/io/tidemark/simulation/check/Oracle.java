@@ -47,6 +47,7 @@ public final class Oracle implements StoreWatcher {
     private final TableModel model;
     private final Auditor auditor;
     private final RecordPaths paths;
+    private final RowCopies copies;
     private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
@@ -65,6 +66,7 @@ public final class Oracle implements StoreWatcher {
         this.model = new TableModel(Question.positionsOf(schema, schema.keyColumns()));
         this.auditor = new Auditor(world, objects, auditCache, model, sabotaged::contains);
         this.paths = new RecordPaths(world);
+        this.copies = new RowCopies(objects);
     }
 
     public void follow(ModelSource followed) {
@@ -176,6 +178,10 @@ public final class Oracle implements StoreWatcher {
                 () -> "A second history: " + server + " has a state at " + seen.instant() + " that the log never had");
     }
 
+    public void checkCleanup(Runnable cleanup) {
+        copies.check(state(), cleanup);
+    }
+
     public void auditEverything() {
         if (!state().header().dropped()) {
             auditor.auditEverything();
@@ -220,6 +226,7 @@ public final class Oracle implements StoreWatcher {
     @Override
     public void deleting(String location) {
         TableState state = state();
+        copies.deleting(state, location);
         world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
         if (location.contains("/checkpoints/")) {
             checkIsSuperseded(location);

@@ -34,6 +34,11 @@ final class PlanMutations {
                             "new DigestsKey(check.file().source(),",
                             "new DigestsKey(view.filesFrom(0).findFirst().orElseThrow().source(),")),
             new Mutation(
+                    "plan-erased-rows",
+                    "A copy of rows goes once its instant has expired",
+                    "Keep it",
+                    new Edit("PlanObjects", "Long.parseLong(rows.group(1)) < state.horizon()", "false")),
+            new Mutation(
                     "spread-failed-task",
                     "The server fetches the rows of a task that has failed",
                     "Take such rows for fetched",

@@ -49,7 +49,8 @@ final class Operator {
             switch (dice.nextInt(10)) {
                 case 0, 1 -> client.execute(new Compact(dice.chance(0.3)));
                 case 2, 3 ->
-                    client.execute(new Clean(dice.chance(0.25) ? null : dice.among(0L, 0L, 3L), dice.chance(0.3)));
+                    oracle.checkCleanup(() -> client.execute(
+                            new Clean(dice.chance(0.25) ? null : dice.among(0L, 0L, 3L), dice.chance(0.3))));
                 case 4 -> {
                     if (dice.chance(0.03)) {
                         client.execute(new DropTable());

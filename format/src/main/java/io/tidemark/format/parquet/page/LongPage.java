@@ -169,25 +169,28 @@ public final class LongPage {
         int size = header.getUncompressed_page_size();
         long end = window.position() + header.getCompressed_page_size();
         boolean zstd = chunk.codec() == CompressionCodec.ZSTD;
-// A checksum is of the stored bytes, so only a map gains from decompressing the rest, and zstd can have none.
-boolean sumsRest = header.isSetCrc() && zstd;
-// Values of one width have no lengths to show a shift.
-boolean whole = !sumsRest && (header.isSetCrc() || chunk.leaf().width() > 0);
-if (whole && zstd && size <= SMALL_ZSTD_BYTES) {
+        // A checksum is of the stored bytes, so only a map gains from decompressing the rest, and zstd can have none.
+        boolean sumsRest = header.isSetCrc() && zstd;
+        // Values of one width have no lengths to show a shift.
+        boolean whole = !sumsRest && (header.isSetCrc() || chunk.leaf().width() > 0);
+        if (whole && zstd && size <= SMALL_ZSTD_BYTES) {
             throw new IOException("nothing is gained");
         }
         try (PageBytes bytes = new PageBytes(chunk, window, size, end, blocks, 0)) {
             bytes.begin();
             RoaringBitmap nulls = readNulls(bytes, memory);
             // Only the number of values can show that a null has become one.
-            whole |= !sumsRest && (!nulls.isEmpty() || bytes.endsInChecksum()); bytes.expectToReadTo(whole || sumsRest ? end : likelyEnd());
+            whole |= !sumsRest && (!nulls.isEmpty() || bytes.endsInChecksum());
+            bytes.expectToReadTo(whole || sumsRest ? end : likelyEnd());
             findValues(nulls);
             PickedRows picked = new PickedRows(file, chunk, memory, rows, nulls);
             int endValue = whole ? extent.rows() - nulls.getCardinality() : rows[rows.length - 1] + 1;
             marks.add(new Mark(0, bytes.position()));
             walk(bytes, 0, endValue, picked);
             stopAt(bytes, endValue, nulls);
-            if (sumsRest ? bytes.sumRest() != header.getCrc() : whole && bytes.finish() != header.getCrc() && header.isSetCrc()) {
+            if (sumsRest
+                    ? bytes.sumRest() != header.getCrc()
+                    : whole && bytes.finish() != header.getCrc() && header.isSetCrc()) {
                 throw new IOException("it does not match its checksum");
             }
             // A block of zstd needs those before it.

@@ -120,12 +120,15 @@ final class PageBytes implements AutoCloseable {
     }
 
     /** As {@link #finish}, but decompresses no further. */
-int sumRest() throws IOException {
-while (window.position() < end) { take(peek(1).remaining()); }
-return (int) checksum.getValue();
-}
+    int sumRest() throws IOException {
+        while (window.position() < end) {
+            take(peek(1).remaining());
+        }
+        return (int) checksum.getValue();
+    }
 
-@Override public void close() throws IOException {
+    @Override
+    public void close() throws IOException {
         Buffers.giveBack(block);
         Buffers.giveBack(scratch);
         if (zstd != null) {
