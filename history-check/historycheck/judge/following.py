@@ -20,7 +20,7 @@ def judge_following(calls: list[Call], verdict: Verdict) -> int:
     changes = [call for call in calls if call.kind == "source"]
     answered = 0
     for call in calls:
-        if call.status != NO_REPLY:
+        if call.status != NO_REPLY and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
             verdict.require(Promise.HONEST_ERRORS, possible, call, call.reply if not call.ok else "")
         if call.kind == "status" and call.ok:

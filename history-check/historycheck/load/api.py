@@ -32,7 +32,7 @@ _ROUTES = {
     "limit": ("POST", "/tables/{table}/indexes/{index}/limit"),
     "verify": ("POST", "/tables/{table}/indexes/{index}/verify"),
     "lookup": ("POST", "/tables/{table}/indexes/{index}/lookup"),
-    "plan": ("POST", "/namespaces/default/tables/{table}@{at}/plan"),
+    "plan": ("POST", "/namespaces/default/tables/{table}{at}/plan"),
 }
 
 
@@ -45,7 +45,8 @@ class Api:
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
         path = "/iceberg/v1" if kind == "plan" else "/v1"
-        path += route.format(table=public_name(table), index=note.get("index"), at=note.get("at"))
+        at = f"@{note['at']}" if "at" in note else ""
+        path += route.format(table=public_name(table), index=note.get("index"), at=at)
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]

@@ -136,6 +136,11 @@ class Follower:
                 request["in"] = client.random.sample(_IDS, 20) if column == "id" else ["E1"]
                 index = self._indexes[column]
                 note = {"index": index, "column": column, "covered": index in self._covering}
-                client.call("lookup", request, note, server)
+                found = client.call("lookup", request, note, server)
+                if found.ok and "rows" in found.reply and client.random.random() < 0.3:
+                    # Any server plans the same lookup as an Iceberg scan of the snapshot that was read.
+                    condition = {"type": "in", "term": column, "values": request["in"]}
+                    plan = {"filter": condition, "snapshot-id": found.reply["snapshot_id"]}
+                    client.call("plan", plan, {"rows": len(found.reply["rows"])})
             else:
                 client.call("scan", request, {}, server)

@@ -129,7 +129,7 @@ public final class TableReader {
                 try (Answer answer = begin(
                         index.name(),
                         _ -> Condition.equalTo(value),
-                        _ -> true,
+                        null,
                         rehearsed(index.spec()).withLimit(1))) {
                     var unused = answer.hasNext();
                 }

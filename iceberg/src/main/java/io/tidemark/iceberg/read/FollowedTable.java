@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
@@ -183,10 +184,25 @@ public final class FollowedTable {
 
     private List<Planned> tasks(JsonNode request, Planning planning, Predicate<String> inShare) {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
-        if (metadata.snapshot(snapshotId) == null) {
+        requireSnapshot(metadata, snapshotId);
+        try {
+            return tasks(request, snapshotId, planning, inShare);
+        } catch (MissingObjectException missing) {
+            // The source may have expired the snapshot, and deleted its manifests, since the look.
+            requireSnapshot(
+                    sources.metadata(Objects.requireNonNull(state.following()).source()), snapshotId);
+            throw missing;
+        }
+    }
+
+    private void requireSnapshot(TableMetadata seen, long snapshotId) {
+        if (seen.snapshot(snapshotId) == null) {
             throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
                     + "': it has expired or never existed");
         }
+    }
+
+    private List<Planned> tasks(JsonNode request, long snapshotId, Planning planning, Predicate<String> inShare) {
         boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
         Expression filter =
                 Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
