@@ -11,8 +11,10 @@ import java.util.stream.Collectors;
 /**
  * Which runs to merge. Tiers are of fourfold size. Low ones wait for several runs, so that an entry is rewritten once in
  * each. High ones keep one run each, because they are what a table gains with age, and a lookup reads a block of each run.
+ *
+ * @param behind all tiers then wait as long as the lowest, which leaves more runs and halves the rewriting
  */
-record MergePolicy(long smallRunRows) {
+record MergePolicy(long smallRunRows, boolean behind) {
     private static final int SMALL_RUNS_PER_MERGE = 8;
     private static final int RUNS_PER_MERGE = 4;
     private static final int FIRST_TIER_OF_ONE_RUN = 4;
@@ -33,8 +35,8 @@ record MergePolicy(long smallRunRows) {
         return merges;
     }
 
-    private static int runsPerMerge(int tier) {
-        return tier == 0 ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
+    private int runsPerMerge(int tier) {
+ return tier == 0 || behind ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
     }
 
     private int tier(long rows) {

@@ -59,10 +59,12 @@ public final class RunUpkeep {
 
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
     void startMerges() {
-        consideredRuns = term.state().index(index.id()).coverage().nextRunId();
+        boolean behind = term.board().isBehind(term.state().id());
+        // What is put off is considered again, even if no run comes.
+        consideredRuns = behind ? -1 : term.state().index(index.id()).coverage().nextRunId();
         List<List<StoredRun>> groups =
                 new ArrayList<>(interrupted(term.state().index(index.id()).coverage()));
-        groups.addAll(new MergePolicy(term.settings().smallRunRows()).choose(idleRuns(term.state())));
+        groups.addAll(new MergePolicy(term.settings().smallRunRows(), behind).choose(idleRuns(term.state())));
         if (!groups.isEmpty() && term.board().slots() == 0) {
             // Each would hold a thread and a pin until a worker came.
             consideredRuns = -1;

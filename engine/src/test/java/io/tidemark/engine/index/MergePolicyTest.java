@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MergePolicyTest {
-    private final MergePolicy policy = new MergePolicy(1 << 18);
+    private final MergePolicy policy = new MergePolicy(1 << 18, false);
     private final List<StoredRun> runs = new ArrayList<>();
     private long nextId;
     private long rewrittenRows;

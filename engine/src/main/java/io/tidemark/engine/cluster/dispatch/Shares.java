@@ -50,7 +50,11 @@ final class Shares {
         behindNanos.put(table, scheduler.nanoTime());
     }
 
-    boolean anyIsBehind() {
+    boolean isBehind(String table) {
+ return behindNanos.containsKey(table);
+ }
+
+ boolean anyIsBehind() {
         return !behindNanos.isEmpty();
     }
 
@@ -86,7 +90,7 @@ final class Shares {
                 scheduler.nanoTime() - reservedForBuildsUntilNanos >= 0
                         || queue(lane).running() < tenths(upkeepTenths());
             case BUILD ->
-                !behindNanos.containsKey(table) || queue(lane).running(table) < tenths(10 - UPKEEP_TENTHS_WHEN_BEHIND);
+                !isBehind(table) || queue(lane).running(table) < tenths(10 - UPKEEP_TENTHS_WHEN_BEHIND);
         };
     }
 

@@ -263,6 +263,10 @@ public final class TaskBoard {
         shares.noteBehind(tableId);
     }
 
+    public synchronized boolean isBehind(String tableId) {
+        return shares.isBehind(tableId);
+    }
+
     public synchronized int queued(Lane lane) {
         return shares.queue(lane).waiting();
     }
