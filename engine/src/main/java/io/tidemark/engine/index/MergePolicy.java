@@ -36,7 +36,7 @@ record MergePolicy(long smallRunRows, boolean behind) {
     }
 
     private int runsPerMerge(int tier) {
- return tier == 0 || behind ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
+        return tier == 0 || behind ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
     }
 
     private int tier(long rows) {

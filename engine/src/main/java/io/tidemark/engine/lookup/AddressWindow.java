@@ -17,6 +17,8 @@ final class AddressWindow implements RunReader.HitConsumer {
     private final LongPredicate supersedesEarlier;
     private volatile long floor = Address.BEFORE_ALL;
     private boolean displaced;
+    private long lastFileId = -1;
+    private boolean lastFileSupersedes;
     private long[] addresses = new long[8];
     private int count;
     private volatile long ceiling = Address.AFTER_ALL;
@@ -48,6 +50,7 @@ final class AddressWindow implements RunReader.HitConsumer {
 
     /** The candidate that lower ones gave way to. They are only known to be dead if its real key is the wanted one. */
     synchronized OptionalLong displacer() {
+        dropBelowFloor();
         return displaced ? OptionalLong.of(floor) : OptionalLong.empty();
     }
 
@@ -67,18 +70,26 @@ final class AddressWindow implements RunReader.HitConsumer {
             displaced = true;
             return;
         }
-        if (Address.fileId(address) == Address.fileId(floor) || supersedesEarlier.test(Address.fileId(address))) {
-            raiseFloor(address);
+        if (supersedes(Address.fileId(address))) {
+            floor = address;
         }
         if (count == addresses.length) {
-            if (count >= 2 * capacity) {
-                trim();
-            } else {
-                addresses = Arrays.copyOf(addresses, Math.min(2 * count, 2 * capacity));
-            }
+            makeRoom();
         }
         if (address <= ceiling) {
             addresses[count++] = address;
+        }
+    }
+
+    private void makeRoom() {
+        dropBelowFloor();
+        if (count <= addresses.length / 2) {
+            return;
+        }
+        if (addresses.length >= 2 * capacity) {
+            trim();
+        } else {
+            addresses = Arrays.copyOf(addresses, Math.min(2 * addresses.length, 2 * capacity));
         }
     }
 
@@ -86,8 +97,16 @@ final class AddressWindow implements RunReader.HitConsumer {
         displaced = true;
     }
 
-    private void raiseFloor(long address) {
-        floor = address;
+    /** A hot key has thousands of versions in a row, so the last file's answer is kept. */
+    private boolean supersedes(long fileId) {
+        if (fileId != lastFileId) {
+            lastFileId = fileId;
+            lastFileSupersedes = supersedesEarlier.test(fileId);
+        }
+        return lastFileSupersedes;
+    }
+
+    private void dropBelowFloor() {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             if (addresses[i] >= floor) {
@@ -99,6 +118,7 @@ final class AddressWindow implements RunReader.HitConsumer {
     }
 
     private void trim() {
+        dropBelowFloor();
         Arrays.sort(addresses, 0, count);
         int kept = 0;
         long previous = Address.BEFORE_ALL;

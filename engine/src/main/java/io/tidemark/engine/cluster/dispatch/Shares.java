@@ -51,10 +51,10 @@ final class Shares {
     }
 
     boolean isBehind(String table) {
- return behindNanos.containsKey(table);
- }
+        return behindNanos.containsKey(table);
+    }
 
- boolean anyIsBehind() {
+    boolean anyIsBehind() {
         return !behindNanos.isEmpty();
     }
 
@@ -89,8 +89,7 @@ final class Shares {
             case UPKEEP ->
                 scheduler.nanoTime() - reservedForBuildsUntilNanos >= 0
                         || queue(lane).running() < tenths(upkeepTenths());
-            case BUILD ->
-                !isBehind(table) || queue(lane).running(table) < tenths(10 - UPKEEP_TENTHS_WHEN_BEHIND);
+            case BUILD -> !isBehind(table) || queue(lane).running(table) < tenths(10 - UPKEEP_TENTHS_WHEN_BEHIND);
         };
     }
 
