@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
                 store = shared;
             } else {
                 stops.push(disk::close);
-                store = new WorkerCacheStore(store, disk);
+                direct = new WorkerCacheStore(direct, disk);
             }
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.store.s3.S3Address;
 import io.tidemark.core.ErrorCode;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +32,11 @@ public final class Locations {
 
     public static boolean isS3Uri(String location) {
         return location.startsWith("s3://");
+}
+
+    /** Empty for a folder. */
+    public static String bucketOf(String uri) {
+        return isS3Uri(uri) ? S3Address.parse(uri).bucket() : "";
     }
 
     public static boolean isUri(String location) {

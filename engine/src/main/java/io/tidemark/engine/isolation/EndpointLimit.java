@@ -1,5 +1,7 @@
 package io.tidemark.engine.isolation;
 
+import java.time.Duration;
+
 import io.tidemark.core.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,6 +37,9 @@ final class EndpointLimit {
     private static final double NANOS_OF_A_NEARBY_STORE = 16e6;
     private static final int MOST_SURE_PLACES = 16;
 
+    /** It is added to every time, so that a short queue does not show. */
+    private static final Duration PADDING_AGAINST_LONG_QUEUES = Duration.ofMillis(200);
+
     /** Requests that should take about as long as each other. */
     record Kind(boolean write, int sizeClass) {
         private static final int SMALL_BITS = 16;
@@ -54,15 +59,30 @@ final class EndpointLimit {
     private final IntSupplier ceilingIfNearby;
     private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
     private final Map<Kind, Level> levels = new HashMap<>();
-    private double limit = 1;
-    private double surePlaces = 1;
+    private final long paddingNanos;
+ private final int leastPlaces;
+ private double limit;
+ private double surePlaces;
     private double quickestEver = Double.MAX_VALUE;
     private double excess;
     private int inFlight;
 
     EndpointLimit(Scheduler scheduler, IntSupplier ceilingIfNearby) {
+        this(scheduler, ceilingIfNearby, 0, 1, 1);
+    }
+
+    private EndpointLimit(Scheduler scheduler, IntSupplier ceilingIfNearby, long paddingNanos, int leastPlaces, int firstPlaces) {
         this.scheduler = scheduler;
         this.ceilingIfNearby = ceilingIfNearby;
+        this.paddingNanos = paddingNanos;
+        this.leastPlaces = leastPlaces;
+        this.surePlaces = leastPlaces;
+        this.limit = firstPlaces;
+    }
+
+    /** One that begins wide, and that only a queue of about a twentieth of a second narrows. */
+    static EndpointLimit againstLongQueues(Scheduler scheduler, int leastPlaces) {
+        return new EndpointLimit(scheduler, () -> MOST, PADDING_AGAINST_LONG_QUEUES.toNanos(), leastPlaces, MOST_SURE_PLACES);
     }
 
     /** The caller must then {@link #leave}. */
@@ -83,7 +103,7 @@ final class EndpointLimit {
     }
 
     synchronized void took(Kind kind, long nanos) {
-        double time = Math.log(Math.max(1, nanos));
+        double time = Math.log(Math.max(1, nanos + paddingNanos));
         Level level = levels.computeIfAbsent(kind, _ -> new Level());
         if (level.requests < REQUESTS_OF_A_LEVEL) {
             // Growing meanwhile would make a queue seem usual.
@@ -96,8 +116,9 @@ final class EndpointLimit {
         excess += (time - level.least - excess) / RECENT_REQUESTS;
         double quickest =
                 levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
-        surePlaces = placesForTravel(quickest);
         quickestEver = Math.min(quickestEver, quickest);
+        // A store that others keep crowded must not come to pass for a distant one.
+        surePlaces = placesForTravel(paddingNanos > 0 ? quickestEver : quickest);
         // The square lifts the ceiling quickly with the distance, yet has no step for a store to fall on either side
         // of.
         double ceiling =
@@ -106,8 +127,7 @@ final class EndpointLimit {
         limit = Math.min(ceiling, Math.max(surePlaces, limit + change / limit));
     }
 
-    private static double placesForTravel(double time) {
-        return Math.clamp((Math.exp(time) - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, 1, MOST_SURE_PLACES);
+    private double placesForTravel(double time) { return Math.clamp((Math.exp(time) - paddingNanos - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, leastPlaces, MOST_SURE_PLACES);
     }
 
     synchronized int limit() {

@@ -21,13 +21,10 @@ import java.util.stream.Gatherers;
 public final class LimitedStore extends ForwardingStore {
     public static final int NO_LIMIT = 0;
 
-    private static final int UPLOAD_STEP_BYTES = 1 << 20;
-    /** Deleting frees blocks, which holds up a disk's other writes. */
-    private static final int DELETES_PER_STEP = 32;
 
     private final Scheduler scheduler;
     private final IntSupplier ceilingIfNearby;
-    private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
+    private final Map<String, LimitedEndpoint> endpoints = new ConcurrentHashMap<>();
 
     /** @param ceilingIfNearby the most requests in flight at a nearby endpoint, or {@link #NO_LIMIT} to lift every limit */
     public LimitedStore(ObjectStore inner, Scheduler scheduler, IntSupplier ceilingIfNearby) {
@@ -40,7 +37,7 @@ public final class LimitedStore extends ForwardingStore {
     public int leastLimit() {
         return limits()
                 ? endpoints.values().stream()
-                        .mapToInt(endpoint -> endpoint.limit.limit())
+                        .mapToInt(endpoint -> endpoint.limit())
                         .min()
                         .orElse(0)
                 : 0;
@@ -72,83 +69,8 @@ public final class LimitedStore extends ForwardingStore {
     }
 
     /** A folder has no queue, and a bucket on AWS is no one small machine, however quickly it answers. */
-    private Endpoint endpoint(String name) {
+    private LimitedEndpoint endpoint(String name) {
         IntSupplier ceiling = distance().near() || Locations.isS3Uri(name) ? () -> Integer.MAX_VALUE : ceilingIfNearby;
-        return new Endpoint(inner, scheduler, new EndpointLimit(scheduler, ceiling));
-    }
-
-    private static final class Endpoint extends ForwardingStore {
-        private final Scheduler scheduler;
-        private final EndpointLimit limit;
-
-        Endpoint(ObjectStore inner, Scheduler scheduler, EndpointLimit limit) {
-            super(inner);
-            this.scheduler = scheduler;
-            this.limit = limit;
-        }
-
-        @Override
-        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-            limit.enter();
-            try {
-                scheduler.giveWay();
-                long startNanos = scheduler.nanoTime();
-                T result = request.get();
-                if (kind == RequestKind.READ || kind == RequestKind.GET || kind == RequestKind.PUT) {
-                    took(kind == RequestKind.PUT, bytes.applyAsLong(result), startNanos);
-                }
-                return result;
-            } finally {
-                limit.leave();
-            }
-        }
-
-        @Override
-        public Upload upload(String location) {
-            Upload upload = super.upload(location);
-            return new Upload() {
-                @Override
-                public void write(byte[] bytes, int offset, int length) {
-                    for (int done = 0; done < length; done += UPLOAD_STEP_BYTES) {
-                        sendStep(upload, bytes, offset + done, Math.min(UPLOAD_STEP_BYTES, length - done));
-                    }
-                }
-
-                @Override
-                public void finish() {
-                    upload.finish();
-                }
-
-                @Override
-                public void close() {
-                    upload.close();
-                }
-            };
-        }
-
-        @Override
-        public void delete(List<String> locations) {
-            locations.stream().gather(Gatherers.windowFixed(DELETES_PER_STEP)).forEach(super::delete);
-        }
-
-        /** A folder writes the bytes at once. A distant store gathers them, and the step that sends a part holds its place until that has gone. */
-        private void sendStep(Upload upload, byte[] bytes, int offset, int length) {
-            limit.enter();
-            CompletableFuture<?> sent = CompletableFuture.completedFuture(true);
-            try {
-                scheduler.giveWay();
-                long startNanos = scheduler.nanoTime();
-                sent = upload.send(bytes, offset, length);
-                if (distance().near()) {
-                    took(true, length, startNanos);
-                }
-            } finally {
-                sent.whenComplete((_, _) -> limit.leave());
-            }
-        }
-
-        private void took(boolean write, long bytes, long startNanos) {
-            limit.took(EndpointLimit.Kind.of(write, bytes), scheduler.nanoTime() - startNanos);
-        }
+        return new LimitedEndpoint(inner, scheduler, new EndpointLimit(scheduler, ceiling));
     }
 }

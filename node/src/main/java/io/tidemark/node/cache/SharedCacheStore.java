@@ -121,9 +121,9 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     private MissGate gateOf(Excerpt excerpt, Scheduler scheduler) {
-        String uri = inner.uriOf(excerpt.extent().location());
+        
         return gates.computeIfAbsent(
-                Locations.isS3Uri(uri) ? S3Address.parse(uri).bucket() : "",
+                Locations.bucketOf(inner.uriOf(excerpt.extent().location())),
                 _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD));
     }
 

@@ -1,5 +1,8 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.engine.isolation.UncrowdedStore;
+import io.tidemark.store.ObjectStore;
+
 import io.micrometer.core.instrument.Gauge;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
@@ -20,6 +23,12 @@ final class Lanes {
     /** A store has room in proportion to the ingest that it was sized for, and upkeep needs it in that proportion. */
     private static final int COMMITS_PER_SECOND_FOR_EACH_REQUEST = 10;
 
+    /** What each lane keeps at a crowded store. The less of it is done, the more the lookups cost. */
+    private static final int PLACES_OF_QUICK_TASKS = 4;
+
+    private static final int PLACES_OF_UPKEEP = 2;
+    private static final int PLACES_OF_BUILDS = 1;
+
     private record Flow(int commitsPerSecond, long untilNanos) {}
 
     private final YieldingScheduler standstill;
@@ -36,11 +45,11 @@ final class Lanes {
         ofRequests = new YieldingScheduler(forTasks);
         behindUntilNanos = standstill.nanoTime();
         // Each lane has limits of its own, so it never waits behind another's requests.
-        quick = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
-        // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
+        quick = node.with(standstill, new LimitedStore(uncrowded(node, PLACES_OF_QUICK_TASKS), ofRequests, this::ceilingOfUpkeep));
+ // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
         read = node;
-        LimitedStore ofSlots = new LimitedStore(node.store(), ofRequests, this::ceiling);
-        upkeep = node.with(standstill, new LimitedStore(node.store(), ofRequests, this::ceilingOfUpkeep));
+        LimitedStore ofSlots = new LimitedStore(uncrowded(node, PLACES_OF_BUILDS), ofRequests, this::ceiling);
+        upkeep = node.with(standstill, new LimitedStore(uncrowded(node, PLACES_OF_UPKEEP), ofRequests, this::ceilingOfUpkeep));
         build = node.with(standstill, ofSlots);
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
@@ -71,6 +80,10 @@ final class Lanes {
             case UPKEEP -> upkeep;
             case BUILD -> build;
         };
+    }
+
+    private ObjectStore uncrowded(NodeContext node, int leastPlaces) {
+        return new UncrowdedStore(node.store(), node.scheduler(), () -> ceiling() != LimitedStore.NO_LIMIT, leastPlaces);
     }
 
     private int ceilingOfUpkeep() {
