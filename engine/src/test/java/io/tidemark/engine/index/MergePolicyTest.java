@@ -1,5 +1,7 @@
 package io.tidemark.engine.index;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.format.run.Run;
@@ -25,6 +27,17 @@ class MergePolicyTest {
 
         assertThat(late / early).isLessThan(1.5);
         assertThat(rewrittenRows / (140_000 * 9_000.0)).isLessThan(12);
+    }
+
+    @Test
+    void upkeepThatIsBehindWaitsForEightRunsInEveryTier() {
+        MergePolicy behind = new MergePolicy(1 << 18, true);
+        IntStream.range(0, 7).forEach(_ -> add(20_000_000));
+        assertThat(behind.choose(runs)).isEmpty();
+        assertThat(policy.choose(runs)).hasSize(1);
+
+        add(20_000_000);
+        assertThat(behind.choose(runs)).containsExactly(runs);
     }
 
     @Test

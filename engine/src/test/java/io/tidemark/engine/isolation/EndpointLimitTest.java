@@ -12,7 +12,7 @@ class EndpointLimitTest {
     private static final EndpointLimit.Kind LARGE = EndpointLimit.Kind.of(false, 8 << 20);
 
     private int ceilingIfNearby = Integer.MAX_VALUE;
-    private final EndpointLimit limit = new EndpointLimit(new SteppingClock(), () -> ceilingIfNearby);
+    private EndpointLimit limit = new EndpointLimit(new SteppingClock(), () -> ceilingIfNearby);
     private final Random random = new Random(1);
 
     @Test
@@ -59,6 +59,17 @@ class EndpointLimitTest {
         ceilingIfNearby = 7;
         answer(500, _ -> 30, 0.2);
         assertThat(limit.limit()).isEqualTo(7);
+    }
+
+    @Test
+    void theLooseLimitAllowsAShortQueueAndKeepsItsLeastPlacesInALongOne() {
+        limit = EndpointLimit.againstLongQueues(new SteppingClock(), 2);
+        answer(500, _ -> 1, 0.2);
+        answer(500, _ -> 4, 0.2);
+        assertThat(limit.limit()).isGreaterThanOrEqualTo(16);
+
+        answer(300, _ -> 200, 0.2);
+        assertThat(limit.limit()).isEqualTo(2);
     }
 
     @Test
