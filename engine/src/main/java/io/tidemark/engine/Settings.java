@@ -17,7 +17,7 @@ import java.util.Map;
  * @param smallRunRows runs below this size form the lowest merge tier
  * @param packParts the most parts whose keys one task of settling reads
  * @param settleMillis between rounds of settling through a record-key index
- * @param settleKeys with this many unsettled keys a round begins even if it must read every key. Such a round settles up to half as many again, and one through the index half.
+ * @param settleKeys with this many unsettled keys a round begins even if it must read every key. Such a round settles up to half as many again, and one through the index two fifths.
  * @param settleRowsPerKey such a round counts as quick if it reads at most this many rows for each unsettled key
  * @param keyIndexRows a keyed table of this size that takes writes gets a record-key index unasked
  * @param tailHeapKeys the most unsettled keys of a table that a server holds, by default a quarter of its heap. Reads that need more are turned away.

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
  * and the next must read that round's keys again. Only speed is at stake, so neither side waits for long.
  */
 public final class RoundGaps {
-    private static final Duration LONGEST_WAIT_FOR_GAP = Duration.ofSeconds(10);
-    private static final Duration LONGEST_GAP = Duration.ofSeconds(3);
+    private static final Duration LONGEST_WAIT_FOR_GAP = Duration.ofMinutes(1);
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(10);
 
     private final Term term;
     private final AtomicInteger swaps = new AtomicInteger();

@@ -81,8 +81,7 @@ public final class Settling {
     public static boolean isBehind(TableState state, Settings settings) {
         long usual = IndexShare.usable(state) == null
                 ? ROUNDS_BEHIND * settings.settleKeys()
-                : Math.ceilDiv(longestIndexedRound(settings), 2);
-        return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
+                : Math.ceilDiv(settings.settleKeys(), 4); return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 
@@ -91,7 +90,7 @@ public final class Settling {
     }
 
     private static long longestIndexedRound(Settings settings) {
-        return Math.ceilDiv(settings.settleKeys(), 2);
+        return Math.ceilDiv(settings.settleKeys() * 2, 5);
     }
 
     /** Whether a round reads little beside its own keys. */

@@ -22,6 +22,7 @@ final class MissGate {
 
     private final Scheduler scheduler;
     private final int most;
+ private final long harmlessNanos;
     private final Queue<CompletableFuture<?>> waiting = new ArrayDeque<>();
     private final Queue<CompletableFuture<?>> waitingInBulk = new ArrayDeque<>();
     private long admitted;
@@ -32,6 +33,12 @@ final class MissGate {
     private double unloadedNanos = Double.MAX_VALUE;
 
     MissGate(Scheduler scheduler, int most) {
+        this(scheduler, most, Duration.ZERO);
+    }
+
+    /** @param harmlessQueue the store may take this much longer before the gate narrows */
+    MissGate(Scheduler scheduler, int most, Duration harmlessQueue) {
+        this.harmlessNanos = harmlessQueue.toNanos();
         this.scheduler = scheduler;
         this.most = most;
     }
@@ -66,7 +73,7 @@ final class MissGate {
         if (samples * SMOOTHING >= 1 && (limit == LEAST || recentNanos < unloadedNanos)) {
             unloadedNanos = Math.min(recentNanos, unloadedNanos * (1 + SMOOTHING / 8));
         }
-        if (recentNanos / SLOW_FACTOR > unloadedNanos) {
+        if ((recentNanos - harmlessNanos) / SLOW_FACTOR > unloadedNanos) {
             limit = Math.max(LEAST, limit * SHRINK);
         } else if (queued() > 0) {
             limit = Math.min(most, limit + 1);

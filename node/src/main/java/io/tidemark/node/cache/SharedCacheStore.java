@@ -39,6 +39,10 @@ public final class SharedCacheStore extends ForwardingStore {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final int PROBES_PER_LISTING = 5;
 
+    /** Longer than the queue at which background work gives way, so that lookups do not give way first. */
+    private static final Duration QUEUE_APART_FROM_COMMITS = Duration.ofMillis(250);
+
+
     private static final int PARALLELISM_WHEN_COLD = 384;
     private static final double MISS_SMOOTHING = 1.0 / 32;
 
@@ -124,7 +128,7 @@ public final class SharedCacheStore extends ForwardingStore {
         
         return gates.computeIfAbsent(
                 Locations.bucketOf(inner.uriOf(excerpt.extent().location())),
-                _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD));
+                _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD, inner.sharedEndpointOf(excerpt.extent().location()).isEmpty() ? QUEUE_APART_FROM_COMMITS : Duration.ZERO));
     }
 
     private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {
