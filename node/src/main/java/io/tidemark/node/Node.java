@@ -14,7 +14,6 @@ import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
 import io.tidemark.node.api.Spool;
 import io.tidemark.node.cache.SharedCacheStore;
-import io.tidemark.node.cache.WorkerCacheStore;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
@@ -144,17 +143,13 @@ public final class Node implements AutoCloseable {
         ObjectStore store = direct;
         if (remote && options.role.serves()) {
             store = new HedgedStore(counted, scheduler);
-        }
-        if (remote && options.dir != null && options.diskCacheBytes() > 0) {
-            DiskCache disk = new DiskCache(options.dir.resolve("cache"), options.diskCacheBytes(), counted, scheduler);
-            if (options.role.serves()) {
+            if (options.dir != null && options.diskCacheBytes() > 0) {
+                DiskCache disk =
+                        new DiskCache(options.dir.resolve("cache"), options.diskCacheBytes(), counted, scheduler);
                 SharedCacheStore shared = new SharedCacheStore(store, disk, url, transport, scheduler);
                 stops.push(shared::close);
                 routes.add(shared.route(imports));
                 store = shared;
-            } else {
-                stops.push(disk::close);
-                direct = new WorkerCacheStore(direct, disk);
             }
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());

@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.store.s3.S3Address;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.s3.S3Address;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ public final class Locations {
 
     public static boolean isS3Uri(String location) {
         return location.startsWith("s3://");
-}
+    }
 
     /** Empty for a folder. */
     public static String bucketOf(String uri) {

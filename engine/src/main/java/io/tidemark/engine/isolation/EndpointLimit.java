@@ -1,8 +1,7 @@
 package io.tidemark.engine.isolation;
 
-import java.time.Duration;
-
 import io.tidemark.core.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -60,9 +59,9 @@ final class EndpointLimit {
     private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
     private final Map<Kind, Level> levels = new HashMap<>();
     private final long paddingNanos;
- private final int leastPlaces;
- private double limit;
- private double surePlaces;
+    private final int leastPlaces;
+    private double limit;
+    private double surePlaces;
     private double quickestEver = Double.MAX_VALUE;
     private double excess;
     private int inFlight;
@@ -71,7 +70,8 @@ final class EndpointLimit {
         this(scheduler, ceilingIfNearby, 0, 1, 1);
     }
 
-    private EndpointLimit(Scheduler scheduler, IntSupplier ceilingIfNearby, long paddingNanos, int leastPlaces, int firstPlaces) {
+    private EndpointLimit(
+            Scheduler scheduler, IntSupplier ceilingIfNearby, long paddingNanos, int leastPlaces, int firstPlaces) {
         this.scheduler = scheduler;
         this.ceilingIfNearby = ceilingIfNearby;
         this.paddingNanos = paddingNanos;
@@ -82,7 +82,8 @@ final class EndpointLimit {
 
     /** One that begins wide, and that only a queue of about a twentieth of a second narrows. */
     static EndpointLimit againstLongQueues(Scheduler scheduler, int leastPlaces) {
-        return new EndpointLimit(scheduler, () -> MOST, PADDING_AGAINST_LONG_QUEUES.toNanos(), leastPlaces, MOST_SURE_PLACES);
+        return new EndpointLimit(
+                scheduler, () -> MOST, PADDING_AGAINST_LONG_QUEUES.toNanos(), leastPlaces, MOST_SURE_PLACES);
     }
 
     /** The caller must then {@link #leave}. */
@@ -127,7 +128,11 @@ final class EndpointLimit {
         limit = Math.min(ceiling, Math.max(surePlaces, limit + change / limit));
     }
 
-    private double placesForTravel(double time) { return Math.clamp((Math.exp(time) - paddingNanos - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE, leastPlaces, MOST_SURE_PLACES);
+    private double placesForTravel(double time) {
+        return Math.clamp(
+                (Math.exp(time) - paddingNanos - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE,
+                leastPlaces,
+                MOST_SURE_PLACES);
     }
 
     synchronized int limit() {

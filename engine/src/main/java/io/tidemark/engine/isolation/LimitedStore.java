@@ -3,24 +3,17 @@ package io.tidemark.engine.isolation;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.wrapper.RequestKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /** Background work's way to the stores. While commits flow, each endpoint that they use too has an {@link EndpointLimit}. */
 public final class LimitedStore extends ForwardingStore {
     public static final int NO_LIMIT = 0;
-
 
     private final Scheduler scheduler;
     private final IntSupplier ceilingIfNearby;

@@ -81,7 +81,8 @@ public final class Settling {
     public static boolean isBehind(TableState state, Settings settings) {
         long usual = IndexShare.usable(state) == null
                 ? ROUNDS_BEHIND * settings.settleKeys()
-                : Math.ceilDiv(settings.settleKeys(), 4); return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
+                : Math.ceilDiv(settings.settleKeys(), 4);
+        return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
                 || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 

@@ -1,13 +1,12 @@
 package io.tidemark.engine.index;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -22,7 +22,7 @@ final class MissGate {
 
     private final Scheduler scheduler;
     private final int most;
- private final long harmlessNanos;
+    private final long harmlessNanos;
     private final Queue<CompletableFuture<?>> waiting = new ArrayDeque<>();
     private final Queue<CompletableFuture<?>> waitingInBulk = new ArrayDeque<>();
     private long admitted;

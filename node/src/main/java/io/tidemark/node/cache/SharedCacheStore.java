@@ -14,7 +14,6 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.cache.DiskCache;
-import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
@@ -41,7 +40,6 @@ public final class SharedCacheStore extends ForwardingStore {
 
     /** Longer than the queue at which background work gives way, so that lookups do not give way first. */
     private static final Duration QUEUE_APART_FROM_COMMITS = Duration.ofMillis(250);
-
 
     private static final int PARALLELISM_WHEN_COLD = 384;
     private static final double MISS_SMOOTHING = 1.0 / 32;
@@ -125,10 +123,15 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     private MissGate gateOf(Excerpt excerpt, Scheduler scheduler) {
-        
+
         return gates.computeIfAbsent(
                 Locations.bucketOf(inner.uriOf(excerpt.extent().location())),
-                _ -> new MissGate(scheduler, PARALLELISM_WHEN_COLD, inner.sharedEndpointOf(excerpt.extent().location()).isEmpty() ? QUEUE_APART_FROM_COMMITS : Duration.ZERO));
+                _ -> new MissGate(
+                        scheduler,
+                        PARALLELISM_WHEN_COLD,
+                        inner.sharedEndpointOf(excerpt.extent().location()).isEmpty()
+                                ? QUEUE_APART_FROM_COMMITS
+                                : Duration.ZERO));
     }
 
     private List<ByteBuffer> withRest(Excerpt excerpt, List<byte @Nullable []> cached, Scheduler scheduler) {

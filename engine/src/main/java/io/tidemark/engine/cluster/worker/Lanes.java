@@ -1,16 +1,15 @@
 package io.tidemark.engine.cluster.worker;
 
-import io.tidemark.engine.isolation.UncrowdedStore;
-import io.tidemark.store.ObjectStore;
-
 import io.micrometer.core.instrument.Gauge;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.isolation.LimitedStore;
+import io.tidemark.engine.isolation.UncrowdedStore;
 import io.tidemark.engine.isolation.YieldingScheduler;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,11 +44,14 @@ final class Lanes {
         ofRequests = new YieldingScheduler(forTasks);
         behindUntilNanos = standstill.nanoTime();
         // Each lane has limits of its own, so it never waits behind another's requests.
-        quick = node.with(standstill, new LimitedStore(uncrowded(node, PLACES_OF_QUICK_TASKS), ofRequests, this::ceilingOfUpkeep));
- // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
+        quick = node.with(
+                standstill,
+                new LimitedStore(uncrowded(node, PLACES_OF_QUICK_TASKS), ofRequests, this::ceilingOfUpkeep));
+        // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
         read = node;
         LimitedStore ofSlots = new LimitedStore(uncrowded(node, PLACES_OF_BUILDS), ofRequests, this::ceiling);
-        upkeep = node.with(standstill, new LimitedStore(uncrowded(node, PLACES_OF_UPKEEP), ofRequests, this::ceilingOfUpkeep));
+        upkeep = node.with(
+                standstill, new LimitedStore(uncrowded(node, PLACES_OF_UPKEEP), ofRequests, this::ceilingOfUpkeep));
         build = node.with(standstill, ofSlots);
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
@@ -83,7 +85,8 @@ final class Lanes {
     }
 
     private ObjectStore uncrowded(NodeContext node, int leastPlaces) {
-        return new UncrowdedStore(node.store(), node.scheduler(), () -> ceiling() != LimitedStore.NO_LIMIT, leastPlaces);
+        return new UncrowdedStore(
+                node.store(), node.scheduler(), () -> ceiling() != LimitedStore.NO_LIMIT, leastPlaces);
     }
 
     private int ceilingOfUpkeep() {
