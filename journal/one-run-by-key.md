@@ -107,4 +107,4 @@ Both verifications then failed with `expired`. Each first waits for its instant 
 A verification of the latest instant now moves on to a later one.
 
 A second try, on the code from before that change, failed with `expired` too, for another cause. Its reads made one store slow, and all three servers gave the table up in turn within ten seconds, each finding that the store worked for another.
-A takeover ends a read's pin, so cleanup probably took what the verifications needed, after their instant had expired. Neither is mended: servers should not trade a table over a store that is busy for all, and a verification should outlive a takeover.
+A takeover ends a read's pin, so cleanup probably took what the verifications needed, after their instant had expired. [Later changes](faults-at-full-size.md) mended both, and have newer runs.
