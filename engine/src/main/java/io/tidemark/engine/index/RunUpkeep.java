@@ -227,7 +227,7 @@ public final class RunUpkeep {
         }
         long rows = inputs.stream().mapToLong(Run::rows).sum();
         Lane lane = rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
-        TaskGroup tasks = new TaskGroup(lane, lane == Lane.UPKEEP);
+        TaskGroup tasks = new TaskGroup(lane, true);
         boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts(inputs)).stream()
                 .map(range -> IndexTasks.merge(
