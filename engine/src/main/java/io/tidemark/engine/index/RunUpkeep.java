@@ -10,6 +10,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
@@ -59,7 +60,9 @@ public final class RunUpkeep {
 
     /** Each merge goes its own way, so that a large one doesn't hold up the small ones. */
     void startMerges() {
-        boolean behind = term.board().isBehind(term.state().id());
+        // Every point lookup would pay for each further run of a hash index.
+        boolean behind = index.layout() != Layout.HASH
+                && term.board().isBehind(term.state().id());
         // What is put off is considered again, even if no run comes.
         consideredRuns = behind ? -1 : term.state().index(index.id()).coverage().nextRunId();
         List<List<StoredRun>> groups =

@@ -31,13 +31,14 @@ record RunFilters(Readers readers, TablePaths table, long index) {
     private static final int ENTRIES_PER_PROBE = 32_768;
 
     private static final int LEAST_PROBES = 4;
+    private static final int ENTRIES_OF_A_SMALL_RUN = 1 << 20;
 
     /** Tiers are of fourfold size, so all of an index's filters take little more than the largest. */
     private static final int SHARE_OF_CACHE = 4;
 
     private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
-    private record MakerKey(TablePaths origin) implements CacheKey {}
+    private record MakerKey(TablePaths origin, int sizeClass) implements CacheKey {}
 
     private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
 
@@ -51,8 +52,11 @@ record RunFilters(Readers readers, TablePaths table, long index) {
                     .toList();
         }
         if (entry.probesLeft().addAndGet(-keys.size()) <= 0) {
-            // A cold server wants them all at once, and has no CPU to spare.
-            AtomicBoolean making = readers.cache().get(new MakerKey(table), AtomicBoolean::new, _ -> 0);
+            // A cold server wants them all at once, and has no CPU to spare. But new small runs must not wait for a
+            // large one.
+            int sizeClass =
+                    (Long.SIZE - Long.numberOfLeadingZeros(entries(stored.run()) / ENTRIES_OF_A_SMALL_RUN) + 2) / 3;
+            AtomicBoolean making = readers.cache().get(new MakerKey(table, sizeClass), AtomicBoolean::new, _ -> 0);
             if (making.compareAndSet(false, true)) {
                 entry.probesLeft().set(Long.MAX_VALUE);
                 readers.scheduler().after(Duration.ZERO, () -> {
