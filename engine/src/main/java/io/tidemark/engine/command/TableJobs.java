@@ -168,12 +168,8 @@ public final class TableJobs {
             }
             Lifetime lifetime = term.lifetime();
             keyIndexing.dropIfUseless();
-            // A round that small files have brought forward does not wait for these.
-            if (tidyRounds.due(upkeepInterval())) {
-                tidyRounds.run(() -> {
-                    lifetime.attempt("Taking digests", digests::round);
-                    lifetime.attempt("Settling", settling::tidy);
-                });
+            if (!hurried) {
+                tidyIfDue();
             }
             // A term may be too short for one after the other, so what an earlier round has folded is joined meanwhile.
             CompletableFuture<?> folded = term.scheduler()
@@ -185,7 +181,20 @@ public final class TableJobs {
             if (!joined) {
                 compaction.round(Effort.BACKGROUND);
             }
+            // It waits for rounds of settling, which under heavy ingest may take all of a term.
+            if (hurried) {
+                tidyIfDue();
+            }
         });
+    }
+
+    private void tidyIfDue() {
+        if (tidyRounds.due(upkeepInterval())) {
+            tidyRounds.run(() -> {
+                term.lifetime().attempt("Taking digests", digests::round);
+                term.lifetime().attempt("Settling", settling::tidy);
+            });
+        }
     }
 
     private Duration untilDue(Rounds cleaning) {
