@@ -62,3 +62,19 @@ Both were exact, over 30,014,493,702 live rows. With the sequencer's own count o
 
 The last line is the next thing to mend. The search for duplicates goes in rounds of 256 surveys, and each waits for its slowest. Only about 200 ran at once, because the number is fixed from the slots on offer when a round begins. And upkeep's tasks are not spread
 evenly, so some workers had four of them and others none.
+
+## Upkeep: a void run
+
+The second run went on with 16 workers of 2 cores, to measure 1,200 s of ingest and then lookups and counts. After 880 s a data store's machine was lost with its disk, as one had been in an earlier run.
+Commits went on, but settling stopped, probably because every round needs objects of that store. I ended the run during the lookups, before its counts and before any answer was compared with the model. There was no time for another.
+
+| What it still shows | Measured | How far it holds |
+| --- | --- | --- |
+| Copying the key index to the 16 workers | 211 GB in the first 150 s, in which 9 million keys piled up | Before the loss |
+| Unsettled keys, sampled every 2 s | At most 0.29 million, from 30 s into the window until the loss | Before the loss |
+| The window's cost, for about 62 million keys settled | 127 GB, 218,000 requests and 2,650 core-seconds | It includes 320 s of rounds that could not end |
+| Of those bytes, further copies of the key index | 83 GB | I do not know whether they came before the loss or after it |
+| So for 20 million keys | 70,000 requests, and 41 GB, or 14 GB without those copies | The goal is 110,000 and 29 GB |
+| Key lookups | 2.1 index reads each; p50 45 ms and p99 9.3 s; 76 failed, all on the lost store | With that store gone and over 19 million keys unsettled. Not the cold figure. |
+
+The benchmark judges its answers only at the end, so a lost store costs the verdict too. On 84 machines with no redundancy it should judge and report each stage as it ends.
