@@ -55,10 +55,6 @@ It took up to 132 ms. Two causes were found by reading, and removed together: at
   for the third, of 512 files. Sending the first 16 rows of every answer at once was wrong: `DamageTest` showed that a small
   answer could then no longer report damage by its status. Only an answer with over 512 candidates is sent early.
 
-## Not done
-
-- **`count` fetches keys** under ingest, because only a row's key can say whether the tail supersedes it.
-
 ## As built
 
 A lookup of record keys asks the tail first, which gives it three shortcuts.
@@ -90,13 +86,13 @@ A scan with a `limit` of up to 1,000 fetches its rows by position, and checks on
 
 The servers' disk caches add up. Each object is kept by one server, chosen by rendezvous hashing, and the others ask that
 one. A keeper answers from its disk or reports a miss at once; the asker then reads just the pages that it needs from
-the store, while the keeper fetches the block in the background. A keeper that is silent for 250 ms is left out until it
+the store, and the keeper fetches the block in the background once it has [missed it four times](lookups-on-a-huge-table.md). A keeper that is silent for 250 ms is left out until it
 answers a probe. The disk is not trusted: checksums stay in memory, and a server starts with an empty cache.
 
 Asking a keeper costs about as much CPU as the rest of a lookup. So a server copies a block that it has asked for eight times within
 a short while: before it has asked for other blocks that would fill half its cache. Lookups are fastest when what they read fits each server's disk.
 
-A hash run gets a filter, of 2 bytes an entry, after four lookups and one more for every 2,048 entries, unless that would take over a quarter of `--cache-mib`.
+A hash run gets a filter, of 2 bytes an entry, after four lookups and one more for every 32,768 entries, unless that would take over a quarter of `--cache-mib`.
 
 A server that starts loads the tail and the directories of large runs before it answers, for at most 3 s. It keeps them
 up to date for 15 minutes after a table's last lookup, which costs it one request for each part committed.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs one experiment of docs/performance/lookups.md. "billion", "wide", "minio" and "covering" need 32 cores and 120 GB of memory,
 # and the others 8 cores and 32 GB.
+# ROWS makes the table of "billion" or "wide" smaller.
 # Usage: lookups.sh billion|wide|minio|covering|delay|soak|standing|settling|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -27,14 +28,14 @@ generate() {
 
 case $experiment in
   billion)
-    generate --rows 1000000000
-    on_cluster lookup --data "$dir/data" --rows 1000000000 --node-arg=--cache-mib=640 --keys-per-second 5000 \
+    generate --rows "${ROWS:-1000000000}"
+    on_cluster lookup --data "$dir/data" --rows "${ROWS:-1000000000}" --node-arg=--cache-mib=640 --keys-per-second 5000 \
       --postcodes-per-second 2 --warm-seconds 45 --lookup-seconds 15 \
       --windows keys,keys,keys,uniform,postcodes,mixed,freeze,kill
     ;;
   wide)
-    generate --table wide --rows 12000000
-    TIDEMARK_JAVA_OPTS=-Xmx10g on_cluster lookup --data "$dir/data" --table wide --rows 12000000 --keys-per-second 5000 --postcodes-per-second 0 \
+    generate --table wide --rows "${ROWS:-12000000}"
+    TIDEMARK_JAVA_OPTS=-Xmx10g on_cluster lookup --data "$dir/data" --table wide --rows "${ROWS:-12000000}" --keys-per-second 5000 --postcodes-per-second 0 \
       --warm-seconds 36 --lookup-seconds 15 --windows keys,keys
     ;;
   minio)
