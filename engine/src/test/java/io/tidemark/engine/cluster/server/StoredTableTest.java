@@ -58,7 +58,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-4";
+    private static final String NEWEST = "format-5";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -92,13 +92,13 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", NEWEST})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", NEWEST})
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", NEWEST})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", NEWEST})
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
