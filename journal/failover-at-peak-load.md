@@ -124,7 +124,7 @@ Takeovers and restarts are as before. Fewer of these tiny builds finished, perha
 
 ## With settling by key
 
-The sections above are of 0.1.0. These runs used seed 12 and 20 million rows on 19 machines: a log, six upload and four data MinIOs of 2 cores, three servers of 8, four workers of 4, and a client of 8.
+The sections above are of 0.1.0, and this one of 0.2.0. [The causes](upkeep-in-short-terms.md) proved to be other than those guessed here. These runs used seed 12 and 20 million rows on 19 machines: a log, six upload and four data MinIOs of 2 cores, three servers of 8, four workers of 4, and a client of 8.
 A second set of machines ran each with one upload store ten times slower. All failed, and all but the last were stopped before their end. [Settling by key](settling-by-key.md#wrong-guesses) has the fixes between them.
 
 | Code | Unsettled keys | With the slow store |
