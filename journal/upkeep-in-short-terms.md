@@ -11,7 +11,7 @@ bytes and requests by kind of job, and a thread dump of any server whose lookups
 
 Tenfold ingest is 600,000 keys a second, and the check's machines have 16 cores of workers and four data MinIOs of 2 cores. A takeover every 20 s costs about 2 s and half a round, so everything must run about 1.5 times as fast as ingest.
 One such MinIO moved about 115 MB a second at its limit, or 460 MB for the four. In run 4 below the workers read and wrote 400 MB a second in all, and each server read about 80, both with the upload stores' share.
-Of the workers' bytes, the check's own postcode lookups were 28%, index merges 26%, and settling with its copies of the index 27%. So the data stores are the limit, and the workers' CPU, at 45 to 70%, is not.
+Of the workers' bytes, the check's own postcode lookups were 28%, index merges 26%, and settling with its copies of the index 27%. So the data stores are the limit, and the workers' CPU, at 35 to 80%, is not.
 
 ## The causes
 
@@ -24,7 +24,7 @@ Of the workers' bytes, the check's own postcode lookups were 28%, index merges 2
 | **A compacted file that landed during a round made the next read that round's keys again** | Half the rounds had twice the tasks | Outputs land between rounds | Rounds of 8 million keys have 36 shuffle tasks. Those that missed the gap had 79 to 86. |
 | The workers' nursery was too small for these jobs | The collector had 15% of their CPU on one machine, and 28% on the cluster | It may grow sixfold | 17.0 to 3.5 core-seconds in 40 s at fivefold ingest, one run each |
 | A term began with a small round, and compaction with a wait for 512 new files, for settling and for folding | The tasks' timeline | Rounds shrink only after a term that finished none. What is already folded is joined at once. | Not timed apart |
-| Background work built queues of seconds at the data stores | All servers paused together, and not at takeovers | A loose limit at every store, and lookups give way later than it does | Runs 4 to 6: faults with a lookup pause over 1 s fell from 16 of 24 to 5 of 23 |
+| Background work built queues of seconds at the data stores | All servers paused together, and not at takeovers | A loose limit at every store, and lookups give way later than it does | Runs 4 to 6: faults with a lookup pause over 1 s fell from 15 of 24 to 5 of 23 |
 | A lookup of a hot key looked each version's file up in the state | A tenth of a server's CPU | The last file's answer is kept | Not timed apart |
 | Filters of new small runs waited for that of a large one, so a key lookup read 10 to 20 runs | Thread dumps | One maker for each class of size | Not timed apart |
 
@@ -36,10 +36,10 @@ Runs 1, 2, 4 and 5 had a profiler on, and run 6 took thread dumps. Each run had 
 | Run | New in it | Commits paused, worst | Lookup pauses over 1 s; worst | Most unsettled keys | Failed lookups |
 | --- | --- | ---: | --- | --- | ---: |
 | 0.2.0 | | 3.5 s, and writers 25 s | 10 of 24; 22 s | 281 million | 54 |
-| 1 | Settling's CPU | Stopped after 4 faults | | 43 million by then | |
+| 1 | Settling's CPU | Stopped after about 4 faults | | 43 million by then | |
 | 2 | Passing over | Stopped after 6 faults | | 46 million by then | |
-| 3 | Gaps between rounds, short terms, the nursery | 2.7 s | 17 of 24; 12.5 s | at least 78 million | at least 75 |
-| 4 | Lazy merges, folding large files less often | 2.8 s | 16 of 24; 5.0 s | at least 61 million | some, not counted |
+| 3 | Gaps between rounds, short terms, the nursery | 2.7 s | 16 of 24; 12.5 s | at least 78 million | at least 75 |
+| 4 | Lazy merges, folding large files less often | 2.8 s | 15 of 24; 5.0 s | at least 61 million | some, not counted |
 | 5 | The loose limit, a disk cache on workers | Stopped near its end | | at least 87 million | at least 1 |
 | 6 | A longer wait for the gap, lookups give way last | 2.5 s | 5 of 23; 11 s | at least 54 million | at least 11 |
 | 7, `d9b20363` | Filters, no lazy merges of hash indexes, compaction before tidying | 2.5 s | **4 of 24; 1.9 s** | 112 million | **22** of 100,230 |
