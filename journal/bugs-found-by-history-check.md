@@ -133,3 +133,8 @@ What it cannot see:
 - The order of commits comes from the instants that the cluster gave, checked against real time. A commit that stays unknown
   may be absent, but must be whole from the first instant that shows any of it.
 - It knows that the index answered only from the reply's statistics. It cannot see whether a run's filter was used.
+
+## A stopping server blamed a plan's request
+
+Seed 513598, on a folder, got a 400 for a plan of a followed table, 40 ms after its server was told to stop. Iceberg's library ends its shared threads in a shutdown hook of its own, while our requests still drain.
+The rejected task was taken for one of the many exceptions with which its parsers report bad input. It is now `unavailable`, so clients use another server.

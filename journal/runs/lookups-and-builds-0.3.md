@@ -17,6 +17,9 @@
 
 Only the key builds of 10 million rows lie outside the other's range. The whole command, with the cluster's start and the checks, took 32.2 s against 30.0.
 
+Against `c1dabe3`, timed the same way on another machine with seed 92, every run of 0.3.0 was quicker than every run of the first version. First builds of 100 million rows took 2.51 to 2.66 s against 3.43 to 3.91 for the key,
+and 2.23 to 2.33 against 3.12 to 3.42 for the postcode. Those of 10 million took 0.61 to 0.67 against 1.37 to 1.60, and 0.45 to 0.50 against 1.18 to 1.49.
+
 `32429aa6` was timed the same way with four clusters of 8 cores at once, in two to four runs:
 
 | Table | First key | `64c9290` | First postcode | `64c9290` |

@@ -8,6 +8,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.JsonErrors;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -42,6 +43,9 @@ public final class Json {
             return parser.get();
         } catch (TidemarkException e) {
             throw e;
+        } catch (RejectedExecutionException e) {
+            // Iceberg ends its shared threads as soon as the JVM begins to exit, while requests still run.
+            throw ErrorCode.UNAVAILABLE.error("This server is stopping. Use another.", e);
         } catch (RuntimeException e) {
             throw ErrorCode.INVALID.error("Invalid " + what + ": " + e.getMessage(), e);
         }
