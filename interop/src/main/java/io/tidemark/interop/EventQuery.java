@@ -27,6 +27,8 @@ record EventQuery(String name, IntFunction<String> text) {
             byStatus("all_days", _ -> between(Duration.ZERO, Duration.ofDays(EventTables.DAYS))),
             byStatus("week", round -> days(round, 7)),
             DAY,
+            // Spark compiles the bounds that it tests into its code, so only the same ones find that code again.
+            byStatus("same_day", _ -> days(0, 1)),
             byStatus("day_from_noon", round -> between(Duration.ofHours(36 + round % 29 * 24), Duration.ofDays(1))),
             byStatus("hour", round -> between(Duration.ofHours(30 + round), Duration.ofHours(1))),
             JOIN);

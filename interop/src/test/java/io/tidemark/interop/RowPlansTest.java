@@ -180,6 +180,43 @@ class RowPlansTest {
     }
 
     @Test
+    void aBoundThatAFilesStatisticsProveLeavesOnlyTheTestForNull() throws IOException {
+        var own = filled("proved", new HashMap<>());
+        int first = DAYS * ROWS_PER_DAY;
+        own.writer()
+                .write(
+                        "null",
+                        List.of(new Object[] {first, "N", "s", null}, new Object[] {first + 1, "N", "s", FIRST_DAY}))
+                .instantOrThrow();
+        Table table = load("proved");
+        assertThat(plan(table.newScan().filter(Expressions.lessThan("day", "2027-01-02"))))
+                .hasSize(2)
+                .allMatch(task -> task.residual().op() == Expression.Operation.NOT_NULL);
+        assertThat(read(table, Expressions.greaterThanOrEqual("day", "2027-01-01")))
+                .hasSize(first + 1)
+                .doesNotContain(first + " s");
+
+        // With no index, since that would answer with a copy of the rows.
+        own.index("id").drop();
+        for (int from : List.of(ROWS_PER_DAY - 1, ROWS_PER_DAY, ROWS_PER_DAY + 1)) {
+            int to = from + 2 * ROWS_PER_DAY;
+            assertThat(read(
+                            table,
+                            Expressions.and(
+                                    Expressions.greaterThanOrEqual("id", from), Expressions.lessThan("id", to))))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(from, to)
+                            .mapToObj(id -> id + " s" + id % 3)
+                            .toList());
+            assertThat(read(
+                            table,
+                            Expressions.and(
+                                    Expressions.greaterThan("id", from - 1),
+                                    Expressions.lessThanOrEqual("id", to - 1))))
+                    .hasSize(to - from);
+        }
+    }
+
+    @Test
     void erasureReachesCopiedRowsAndStatistics() throws IOException {
         var own = filled("erased", new HashMap<>());
         assertThat(read(load("erased"), Expressions.equal("postcode", "P0"))).contains("0 s0");

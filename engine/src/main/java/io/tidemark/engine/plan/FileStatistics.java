@@ -23,7 +23,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,18 +59,28 @@ public final class FileStatistics {
     public Set<Long> admitting(Collection<Long> files, Column column, List<KeyRange> ranges) {
         NavigableMap<byte[], KeyRange> sorted = new TreeMap<>(Arrays::compareUnsigned);
         ranges.forEach(range -> sorted.put(range.from(), range));
+        return whose(files, column, bounds -> bounds == null || overlaps(bounds, sorted));
+    }
+
+    /** Those of the state's files in which each value is known to be null or in the range. */
+    public Set<Long> within(Collection<Long> files, Column column, KeyRange range) {
+        return whose(files, column, bounds -> bounds != null && range.encloses(bounds));
+    }
+
+    /** The test is given null for a file whose bounds are not known. */
+    private Set<Long> whose(Collection<Long> files, Column column, Predicate<@Nullable KeyRange> test) {
         Map<Long, List<Long>> blocks =
                 files.stream().collect(Collectors.groupingBy(id -> id / blockFiles, TreeMap::new, Collectors.toList()));
-        Set<Long> admitted = new TreeSet<>();
+        Set<Long> passed = new TreeSet<>();
         context.scheduler()
                 .map(List.copyOf(blocks.entrySet()), PARALLEL_BLOCKS, block -> {
                     Map<Long, KeyRange> bounds = boundsOf(block.getKey(), column.id());
                     return block.getValue().stream()
-                            .filter(id -> !(bounds.get(id) instanceof KeyRange known) || overlaps(known, sorted))
+                            .filter(id -> test.test(bounds.get(id)))
                             .toList();
                 })
-                .forEach(admitted::addAll);
-        return admitted;
+                .forEach(passed::addAll);
+        return passed;
     }
 
     /** A stored block's bounds, by file id and column id. */

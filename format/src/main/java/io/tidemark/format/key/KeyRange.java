@@ -18,6 +18,11 @@ public record KeyRange(byte[] from, byte @Nullable [] to) {
                 && (to == null || Arrays.compareUnsigned(bytes, start, end, to, 0, to.length) < 0);
     }
 
+    public boolean encloses(KeyRange other) {
+        return Arrays.compareUnsigned(from, other.from) <= 0
+                && (to == null || (other.to != null && Arrays.compareUnsigned(other.to, to) <= 0));
+    }
+
     /** The first key after all those that start with the prefix, or null if there is none. */
     private static byte @Nullable [] after(byte[] prefix) {
         for (int i = prefix.length - 1; i >= 0; i--) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
@@ -135,10 +136,12 @@ public final class ScanPlanner {
                 fileIds.stream().map(id -> fileOf(table, snapshot, id)).toList();
         ObjectNode page = Json.object();
         ArrayNode tasks = page.putArray("file-scan-tasks");
+        LongFunction<JsonNode> residuals = new Residuals(table, fileIds).of(filter);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
-            ObjectNode task = addTask(tasks, table, file.data(), filter);
+            ObjectNode task = addTask(
+                    tasks, table, file.data(), residuals.apply(file.source().id()));
             if (file.deletes() instanceof DeleteFile deletes) {
                 task.putArray("delete-file-references")
                         .add(deleteNumbers.computeIfAbsent(
