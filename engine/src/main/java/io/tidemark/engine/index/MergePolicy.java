@@ -19,14 +19,18 @@ record MergePolicy(long smallRunRows, boolean behind) {
     private static final int RUNS_PER_MERGE = 4;
     private static final int FIRST_TIER_OF_ONE_RUN = 4;
     private static final int MOST_RUNS_PER_MERGE = 128;
+    /** Such runs mostly expire before there are this many. */
+    private static final int BRIEF_RUNS_PER_MERGE = 24;
+
+    private static final int FIRST_TIER_LEFT_TO_EXPIRE = 2;
 
     /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
-    List<List<StoredRun>> choose(List<StoredRun> runs) {
+    List<List<StoredRun>> choose(List<StoredRun> runs, Prospect prospect) {
         Map<Integer, List<StoredRun>> tiers = runs.stream()
                 .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
         List<List<StoredRun>> merges = new ArrayList<>();
         tiers.forEach((tier, members) -> {
-            if (members.size() >= runsPerMerge(tier)) {
+            if (members.size() >= runsPerMerge(tier, prospect)) {
                 Groups.ofSize(members, MOST_RUNS_PER_MERGE).stream()
                         .filter(group -> group.size() > 1)
                         .forEach(merges::add);
@@ -35,7 +39,10 @@ record MergePolicy(long smallRunRows, boolean behind) {
         return merges;
     }
 
-    private int runsPerMerge(int tier) {
+    private int runsPerMerge(int tier, Prospect prospect) {
+        if (prospect != Prospect.LASTING) {
+            return tier < FIRST_TIER_LEFT_TO_EXPIRE ? SMALL_RUNS_PER_MERGE : BRIEF_RUNS_PER_MERGE;
+        }
         return tier == 0 || behind ? SMALL_RUNS_PER_MERGE : tier < FIRST_TIER_OF_ONE_RUN ? RUNS_PER_MERGE : 2;
     }
 

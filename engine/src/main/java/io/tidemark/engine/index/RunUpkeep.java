@@ -27,8 +27,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Merges one index's runs, and rewrites those that hold entries of expired files. */
 public final class RunUpkeep {
@@ -67,7 +69,11 @@ public final class RunUpkeep {
         consideredRuns = behind ? -1 : term.state().index(index.id()).coverage().nextRunId();
         List<List<StoredRun>> groups =
                 new ArrayList<>(interrupted(term.state().index(index.id()).coverage()));
-        groups.addAll(new MergePolicy(term.settings().smallRunRows(), behind).choose(idleRuns(term.state())));
+        TableState state = term.state();
+        MergePolicy policy = new MergePolicy(term.settings().smallRunRows(), behind);
+        idleRuns(state).stream()
+                .collect(Collectors.groupingBy(stored -> prospectOf(stored, state), TreeMap::new, Collectors.toList()))
+                .forEach((prospect, alike) -> groups.addAll(policy.choose(alike, prospect)));
         if (!groups.isEmpty() && term.board().slots() == 0) {
             // Each would hold a thread and a pin until a worker came.
             consideredRuns = -1;
@@ -132,7 +138,15 @@ public final class RunUpkeep {
         long deadRows = deadRows(state, run);
         boolean cheap =
                 effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
-        return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || deadRows * 2 >= run.rows());
+        // The rest of a run whose files are all gone will expire by itself.
+        boolean wasteful = deadRows == run.rows()
+                || (deadRows * 2 >= run.rows()
+                        && (effort != Effort.BACKGROUND || prospectOf(stored, state) != Prospect.GONE));
+        return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || wasteful);
+    }
+
+    private Prospect prospectOf(StoredRun stored, TableState state) {
+        return Prospect.of(stored.run(), state, term.settings());
     }
 
     private List<StoredRun> idleRuns(TableState state) {

@@ -74,10 +74,14 @@ final class CandidateFinder {
     /** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
     List<StoredRun> runs() {
         TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
-        List<StoredRun> runs = index.coverage().runs().values().stream()
+        RunLives lives = new RunLives(view.state(), view.readers().cache());
+        List<StoredRun> current = index.coverage().runs().values().stream()
+                .filter(run -> lives.spans(index, run, view.instant()))
+                .toList();
+        List<StoredRun> runs = current.stream()
                 .filter(run -> !(askedTail && tailed.holds(index, run)))
                 .toList();
-        int spared = index.coverage().runs().size() - runs.size();
+        int spared = current.size() - runs.size();
         if (spared > 0) {
             // The tail is in memory, so it counts as a read only where it is all of the index.
             trace.readIndex(

@@ -32,11 +32,21 @@ class MergePolicyTest {
     void upkeepThatIsBehindWaitsForEightRunsInEveryTier() {
         MergePolicy behind = new MergePolicy(1 << 18, true);
         IntStream.range(0, 7).forEach(_ -> add(20_000_000));
-        assertThat(behind.choose(runs)).isEmpty();
-        assertThat(policy.choose(runs)).hasSize(1);
+        assertThat(behind.choose(runs, Prospect.LASTING)).isEmpty();
+        assertThat(policy.choose(runs, Prospect.LASTING)).hasSize(1);
 
         add(20_000_000);
-        assertThat(behind.choose(runs)).containsExactly(runs);
+        assertThat(behind.choose(runs, Prospect.LASTING)).containsExactly(runs);
+    }
+
+    @Test
+    void largeRunsOfFilesThatCompactionReplacesAreLeftToExpireUpToABound() {
+        IntStream.range(0, 23).forEach(_ -> add(2_400_000));
+        assertThat(policy.choose(runs, Prospect.PASSING)).isEmpty();
+        assertThat(policy.choose(runs, Prospect.GONE)).isEmpty();
+        add(2_400_000);
+        assertThat(policy.choose(runs, Prospect.PASSING)).containsExactly(runs);
+        assertThat(policy.choose(runs, Prospect.GONE)).containsExactly(runs);
     }
 
     @Test
@@ -45,7 +55,7 @@ class MergePolicyTest {
             add(2_000_000_000);
         }
 
-        assertThat(policy.choose(runs)).containsExactly(runs);
+        assertThat(policy.choose(runs, Prospect.LASTING)).containsExactly(runs);
     }
 
     @Test
@@ -60,7 +70,7 @@ class MergePolicyTest {
         long sum = 0;
         for (int i = 0; i < commits; i++) {
             add(9_000);
-            for (List<StoredRun> group : policy.choose(runs)) {
+            for (List<StoredRun> group : policy.choose(runs, Prospect.LASTING)) {
                 long rows =
                         group.stream().mapToLong(stored -> stored.run().rows()).sum();
                 runs.removeAll(group);

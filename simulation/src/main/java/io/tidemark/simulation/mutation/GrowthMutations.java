@@ -29,6 +29,11 @@ final class GrowthMutations {
                             "!draft.before.retains(file)",
                             "(!draft.before.retains(file) || draft.before.file(file).removed())")),
             new Mutation(
+                    "run-life",
+                    "A lookup reads a run until the last of its files has left",
+                    "Stop when its last-listed file has",
+                    new Edit("RunLives", "if (removedAt >= until) {", "{")),
+            new Mutation(
                     "repair-removed",
                     "The repair of a shard covers removed but retained files",
                     "Read only the latest files",

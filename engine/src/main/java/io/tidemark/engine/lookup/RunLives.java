@@ -1,0 +1,49 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.ReadCache;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.run.Run;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
+import io.tidemark.timeline.state.TableState;
+
+/** Tells which runs can have a row of an instant. The runs of compacted files wait to expire, and later instants need not read them. */
+record RunLives(TableState state, ReadCache cache) {
+    private record Key(TablePaths origin, long index, long run) implements CacheKey {}
+
+    /** No file of the run is in the table outside {@code [from, until)}, in any state. */
+    private record Life(long from, long until, long lastToLeave) {}
+
+    boolean spans(Index index, StoredRun stored, long instant) {
+        Key key = new Key(state.paths(), index.id(), stored.id());
+        Life life = cache.ifPresent(key);
+        if (life == null || (life.until() == DataFile.NOT_REMOVED && !isInTable(life.lastToLeave()))) {
+            life = lifeOf(stored.run());
+            cache.put(key, life, 0);
+        }
+        return life.from() <= instant && instant < life.until();
+    }
+
+    private boolean isInTable(long id) {
+        return state.files().byId().get(id) instanceof DataFile file && !file.removed();
+    }
+
+    private Life lifeOf(Run run) {
+        long from = Long.MAX_VALUE;
+        long until = 0;
+        long lastToLeave = Run.DROPPED;
+        for (long id : run.fileIds()) {
+            DataFile file = state.files().byId().get(id);
+            // A lookup on an older state may still see a file that this one has forgotten.
+            long removedAt = file == null ? state.instant() : file.removedAt();
+            from = Math.min(from, file == null ? 0 : file.addedAt());
+            if (removedAt >= until) {
+                until = removedAt;
+                lastToLeave = id;
+            }
+        }
+        return new Life(from, until, lastToLeave);
+    }
+}
