@@ -14,6 +14,7 @@ import io.tidemark.node.api.ProcessRoutes;
 import io.tidemark.node.api.ServerApi;
 import io.tidemark.node.api.Spool;
 import io.tidemark.node.cache.SharedCacheStore;
+import io.tidemark.node.cache.WorkerCacheStore;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;
@@ -44,6 +45,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -143,13 +145,18 @@ public final class Node implements AutoCloseable {
         ObjectStore store = direct;
         if (remote && options.role.serves()) {
             store = new HedgedStore(counted, scheduler);
-            if (options.dir != null && options.diskCacheBytes() > 0) {
-                DiskCache disk =
-                        new DiskCache(options.dir.resolve("cache"), options.diskCacheBytes(), counted, scheduler);
+        }
+        UnaryOperator<ObjectStore> forWorkersReads = UnaryOperator.identity();
+        if (remote && options.dir != null && options.diskCacheBytes() > 0) {
+            DiskCache disk = new DiskCache(options.dir.resolve("cache"), options.diskCacheBytes(), counted, scheduler);
+            if (options.role.serves()) {
                 SharedCacheStore shared = new SharedCacheStore(store, disk, url, transport, scheduler);
                 stops.push(shared::close);
                 routes.add(shared.route(imports));
                 store = shared;
+            } else {
+                stops.push(disk::close);
+                forWorkersReads = distant -> new WorkerCacheStore(distant, disk);
             }
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
@@ -198,7 +205,8 @@ public final class Node implements AutoCloseable {
                             .keepingPiecesOn(options.scratch(), options.keptPieceBytes()),
                     name,
                     options.slots(remote),
-                    forTasks);
+                    forTasks,
+                    forWorkersReads);
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();

@@ -92,7 +92,7 @@ public final class NodeOptions {
     @Option(
             names = "--disk-cache-mib",
             paramLabel = "MIB",
-            description = "Space in --dir for a server's share of the cache of an S3 store. Default: ${DEFAULT-VALUE}.")
+            description = "Space in --dir for caching what lookups read from an S3 store. Default: ${DEFAULT-VALUE}.")
     private long diskCacheMib = 4096;
 
     @Option(

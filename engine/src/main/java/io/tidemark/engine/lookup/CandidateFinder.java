@@ -16,11 +16,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
 final class CandidateFinder {
+    /** A run with this share of the entries is likely enough to have the key to be worth a read at once. */
+    private static final int RUNS_SEARCHED_FIRST_FOR_SIZE = 4;
+
     private final TableView view;
     private final Index index;
     private final LongPredicate files;
@@ -54,11 +59,49 @@ final class CandidateFinder {
 
     void fill(AddressWindow window) {
         fromTail.keySet().forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
+        if (!remaining.ranges().isEmpty()) {
+            search(runs(), debt(), window);
+        }
+    }
+
+    /**
+     * The same if it {@link #seeksOneRecordKey}, in two steps. An upserted row is live only while no other row of its key is.
+     * So once the first step has found a live row, the places that have only upserted ones need no search.
+     *
+     * @param hasLiveRow is asked between the steps, if both have something to search
+     */
+    void fillUntil(AddressWindow window, BooleanSupplier hasLiveRow) {
         if (remaining.ranges().isEmpty()) {
             return;
         }
-        view.fanout().map(runs(), run -> search(run, window));
-        view.fanout().map(debt(), file -> scan(file, window));
+        List<StoredRun> all = runs();
+        long bytes = all.stream().mapToLong(stored -> stored.run().bytes()).sum();
+        RunLives lives = lives();
+        RunFilters filters = filters();
+        Map<Boolean, List<StoredRun>> runsFirst = all.stream()
+                .collect(Collectors.partitioningBy(stored -> lives.mayHaveDuplicates(index, stored, view.instant())
+                        || filters.has(stored)
+                        || stored.run().bytes() * RUNS_SEARCHED_FIRST_FOR_SIZE >= bytes));
+        Map<Boolean, List<DataFile>> debtLater = debt().stream().collect(Collectors.partitioningBy(DataFile::upserted));
+        search(runsFirst.getOrDefault(true, List.of()), debtLater.getOrDefault(false, List.of()), window);
+        List<StoredRun> runs = runsFirst.getOrDefault(false, List.of());
+        List<DataFile> debt = debtLater.getOrDefault(true, List.of());
+        if (!(runs.isEmpty() && debt.isEmpty()) && !hasLiveRow.getAsBoolean()) {
+            search(runs, debt, window);
+        }
+    }
+
+    private void search(List<StoredRun> runs, List<DataFile> debt, AddressWindow window) {
+        view.fanout().map(runs, run -> search(run, window));
+        view.fanout().map(debt, file -> scan(file, window));
+    }
+
+    private RunLives lives() {
+        return new RunLives(view.state(), view.readers().cache());
+    }
+
+    private RunFilters filters() {
+        return new RunFilters(view.readers(), view.state().paths(), index.id());
     }
 
     /** The addresses of the last writes that the tail has, with their keys, in key order. */
@@ -74,7 +117,7 @@ final class CandidateFinder {
     /** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
     List<StoredRun> runs() {
         TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
-        RunLives lives = new RunLives(view.state(), view.readers().cache());
+        RunLives lives = lives();
         List<StoredRun> current = index.coverage().runs().values().stream()
                 .filter(run -> lives.spans(index, run, view.instant()))
                 .toList();
@@ -142,7 +185,7 @@ final class CandidateFinder {
     private long search(StoredRun stored, AddressWindow window) {
         Layout layout = index.spec().layout();
         List<KeyRange> ranges = layout == Layout.HASH
-                ? new RunFilters(view.readers(), view.state().paths(), index.id()).passing(stored, remaining.ranges())
+                ? filters().passing(stored, remaining.ranges())
                 : index.spec().entryRanges(remaining.ranges());
         long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
         trace.readRun(stored, reads);

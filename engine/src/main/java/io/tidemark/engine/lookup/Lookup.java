@@ -4,7 +4,7 @@ import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.function.LongPredicate;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,8 @@ final class Lookup implements ReadAhead.Reads {
     private long[] candidates = new long[0];
     private int next;
     private boolean inFullBatches;
+    /** The rest of the answer, if the search for one record key had to fetch it. */
+    private List<Row> rowsOfKey = List.of();
 
     private Lookup(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
@@ -81,16 +83,36 @@ final class Lookup implements ReadAhead.Reads {
             }
             nextWindow();
         }
+        if (!rowsOfKey.isEmpty()) {
+            next = candidates.length;
+            return rowsOfKey::iterator;
+        }
         long[] batch = nextBatch();
         return () -> fetcher.fetch(batch).iterator();
     }
 
     private void nextWindow() {
-        AddressWindow window = search(finder.seeksOneRecordKey() ? view::hasUpserts : id -> false);
-        if (window.displacer().stream().anyMatch(address -> !fetcher.matches(address))) {
-            window = search(id -> false);
+        take(finder.seeksOneRecordKey() ? searchForKey() : search());
+    }
+
+    /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
+    private AddressWindow searchForKey() {
+        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, view::hasUpserts);
+        finder.fillUntil(window, () -> fetchRowsOfKey(window));
+        return !rowsOfKey.isEmpty() || window.displacer().stream().allMatch(fetcher::matches) ? window : search();
+    }
+
+    /** Returns whether the window has a live row, and has left out none. */
+    private boolean fetchRowsOfKey(AddressWindow window) {
+        long[] found = window.finish();
+        if (found.length > 0 && found.length <= FIRST_BATCH && window.ceiling() == Address.AFTER_ALL) {
+            List<Row> rows = fetcher.fetch(found);
+            if (window.displacer().stream()
+                    .allMatch(address -> rows.stream().anyMatch(row -> row.address() == address))) {
+                rowsOfKey = rows;
+            }
         }
-        take(window);
+        return !rowsOfKey.isEmpty();
     }
 
     private void take(AddressWindow window) {
@@ -102,9 +124,8 @@ final class Lookup implements ReadAhead.Reads {
         windowSize = Math.min(MAX_WINDOW, windowSize * WINDOW_GROWTH);
     }
 
-    /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
-    private AddressWindow search(LongPredicate supersedesEarlier) {
-        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, supersedesEarlier);
+    private AddressWindow search() {
+        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, _ -> false);
         finder.fill(window);
         return window;
     }

@@ -42,6 +42,11 @@ record RunFilters(Readers readers, TablePaths table, long index) {
 
     private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
 
+    boolean has(StoredRun stored) {
+        return readers.cache().ifPresent(new Key(table, index, stored.id())) instanceof Entry entry
+                && entry.filter() != null;
+    }
+
     /** Those of the keys that the run may have. */
     List<KeyRange> passing(StoredRun stored, List<KeyRange> keys) {
         Key key = new Key(table, index, stored.id());

@@ -14,16 +14,26 @@ record RunLives(TableState state, ReadCache cache) {
     private record Key(TablePaths origin, long index, long run) implements CacheKey {}
 
     /** No file of the run is in the table outside {@code [from, until)}, in any state. */
-    private record Life(long from, long until, long lastToLeave) {}
+    private record Life(long from, long until, long lastToLeave, long allUpsertedFrom) {}
 
     boolean spans(Index index, StoredRun stored, long instant) {
+        Life life = lifeOf(index, stored);
+        return life.from() <= instant && instant < life.until();
+    }
+
+    /** Whether it may have a file that is not {@linkplain DataFile#upserted upserted}. */
+    boolean mayHaveDuplicates(Index index, StoredRun stored, long instant) {
+        return instant < lifeOf(index, stored).allUpsertedFrom();
+    }
+
+    private Life lifeOf(Index index, StoredRun stored) {
         Key key = new Key(state.paths(), index.id(), stored.id());
         Life life = cache.ifPresent(key);
         if (life == null || (life.until() == DataFile.NOT_REMOVED && !isInTable(life.lastToLeave()))) {
             life = lifeOf(stored.run());
             cache.put(key, life, 0);
         }
-        return life.from() <= instant && instant < life.until();
+        return life;
     }
 
     private boolean isInTable(long id) {
@@ -34,16 +44,20 @@ record RunLives(TableState state, ReadCache cache) {
         long from = Long.MAX_VALUE;
         long until = 0;
         long lastToLeave = Run.DROPPED;
+        long allUpsertedFrom = 0;
         for (long id : run.fileIds()) {
             DataFile file = state.files().byId().get(id);
             // A lookup on an older state may still see a file that this one has forgotten.
             long removedAt = file == null ? state.instant() : file.removedAt();
             from = Math.min(from, file == null ? 0 : file.addedAt());
+            if (file == null || !file.upserted()) {
+                allUpsertedFrom = Math.max(allUpsertedFrom, removedAt);
+            }
             if (removedAt >= until) {
                 until = removedAt;
                 lastToLeave = id;
             }
         }
-        return new Life(from, until, lastToLeave);
+        return new Life(from, until, lastToLeave, allUpsertedFrom);
     }
 }

@@ -4,7 +4,7 @@ package io.tidemark.engine.task;
 public enum Lane {
     /** Takes milliseconds, and keeps lookups cheap. Runs beside a worker's slots, so it never waits for a long task. */
     QUICK,
-    /** Part of a large read. It runs beside the slots too, and with none of the limits of background work. */
+    /** Part of a large read. It runs beside the slots too, and never stands still. */
     READ,
     /** Compaction, large merges and cleanup. */
     UPKEEP,

@@ -242,6 +242,39 @@ class TableReaderTest {
     }
 
     @Test
+    void aKeysLiveRowSparesTheRunsOfUpserts() {
+        List<Object[]> imported = List.of(row("twice", "A"), row("twice", "B"), row("changed", "A"));
+        table.firstImport(imported, imported);
+        for (int commit = 0; commit < 8; commit++) {
+            table.upsert(row("changed", "C" + commit), row("new" + commit, "A"));
+        }
+        table.settle();
+
+        Answer old = reader.lookup("by_id", columns -> Condition.equalTo("twice"), LATEST);
+        assertThat(drain(old)).extracting(row -> row.get(1)).containsExactly("A", "B");
+        assertThat(old.stats().indexReads()).isOne();
+        assertThat(drain(reader.lookup("by_id", columns -> Condition.equalTo("changed"), LATEST)))
+                .extracting(row -> row.get(1))
+                .containsExactly("C7");
+    }
+
+    @Test
+    void aLookupReadsOnlyTheRunsOfItsInstant() {
+        long first = table.upsert(rows(0, 10, "A"));
+        table.upsert(rows(10, 20, "A"));
+        long last = table.upsert(rows(20, 30, "A"));
+        table.settle();
+        table.compact(() -> {});
+
+        for (long[] instantRunsRows :
+                new long[][] {{first, 1, 10}, {last, 3, 30}, {table.fresh().instant(), 1, 30}}) {
+            Answer answer = postcode("A", LATEST.withAt(instantRunsRows[0]));
+            assertThat(drain(answer)).hasSize((int) instantRunsRows[2]);
+            assertThat(answer.stats().indexReads()).isEqualTo(instantRunsRows[1]);
+        }
+    }
+
+    @Test
     void aHeadStartOnAStaleStateLeavesTheAnswerFresh() {
         TableState empty = table.fresh();
         table.upsert(row("changed", "A"), row("same", "A"));

@@ -34,6 +34,17 @@ final class GrowthMutations {
                     "Stop when its last-listed file has",
                     new Edit("RunLives", "if (removedAt >= until) {", "{")),
             new Mutation(
+                    "key-duplicates",
+                    "A key lookup that has found a live row still searches the files of a first import",
+                    "Take them for upserted",
+                    new Edit("CandidateFinder", "partitioningBy(DataFile::upserted)", "partitioningBy(file -> true)"),
+                    new Edit("CandidateFinder", "lives.mayHaveDuplicates(index, stored, view.instant())", "false")),
+            new Mutation(
+                    "key-live",
+                    "Only a live row ends the search for a key",
+                    "Stop at any candidate",
+                    new Edit("Lookup", "return !rowsOfKey.isEmpty();", "return found.length > 0;")),
+            new Mutation(
                     "repair-removed",
                     "The repair of a shard covers removed but retained files",
                     "Read only the latest files",

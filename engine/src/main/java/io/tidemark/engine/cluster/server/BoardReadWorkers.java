@@ -39,7 +39,8 @@ final class BoardReadWorkers implements ReadWorkers {
 
     @Override
     public <R> Optional<R> tryRun(Task<R> task, int number) {
-        List<String> workers = board.workers();
+        // Every server must choose alike, or each worker would have to cache every file.
+        List<String> workers = board.workers().stream().sorted().toList();
         if (workers.isEmpty()) {
             return Optional.empty();
         }

@@ -13,6 +13,7 @@ import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
 final class Lanes {
@@ -25,6 +26,7 @@ final class Lanes {
     /** What each lane keeps at a crowded store. The less of it is done, the more the lookups cost. */
     private static final int PLACES_OF_QUICK_TASKS = 4;
 
+    private static final int PLACES_OF_READS = 2;
     private static final int PLACES_OF_UPKEEP = 2;
     private static final int PLACES_OF_BUILDS = 1;
 
@@ -39,7 +41,7 @@ final class Lanes {
     private final Map<String, Flow> flows = new ConcurrentHashMap<>();
     private volatile long behindUntilNanos;
 
-    Lanes(NodeContext node, Scheduler forTasks) {
+    Lanes(NodeContext node, Scheduler forTasks, UnaryOperator<ObjectStore> cached) {
         standstill = new YieldingScheduler(forTasks);
         ofRequests = new YieldingScheduler(forTasks);
         behindUntilNanos = standstill.nanoTime();
@@ -47,8 +49,8 @@ final class Lanes {
         quick = node.with(
                 standstill,
                 new LimitedStore(uncrowded(node, PLACES_OF_QUICK_TASKS), ofRequests, this::ceilingOfUpkeep));
-        // A caller waits for these, and a server would otherwise make the same requests (journal/plans-of-rows.md).
-        read = node;
+        // A caller waits for these, so they have only the loose limit (journal/plans-of-rows.md).
+        read = node.with(node.scheduler(), cached.apply(uncrowded(node, PLACES_OF_READS)));
         LimitedStore ofSlots = new LimitedStore(uncrowded(node, PLACES_OF_BUILDS), ofRequests, this::ceiling);
         upkeep = node.with(
                 standstill, new LimitedStore(uncrowded(node, PLACES_OF_UPKEEP), ofRequests, this::ceilingOfUpkeep));

@@ -6,12 +6,14 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** Runs tasks for every server in the store's directory. It keeps no durable state and does not follow any log. */
 public final class Worker implements AutoCloseable {
@@ -29,15 +31,18 @@ public final class Worker implements AutoCloseable {
     private final Map<String, ServerLink> links = new TreeMap<>();
 
     public Worker(NodeContext node, String name, int slots) {
-        this(node, name, slots, node.scheduler());
+        this(node, name, slots, node.scheduler(), UnaryOperator.identity());
     }
 
-    /** @param forTasks has threads of low priority */
-    public Worker(NodeContext node, String name, int slots, Scheduler forTasks) {
+    /**
+     * @param forTasks has threads of low priority
+     * @param cached puts a cache before the store that large lookups read
+     */
+    public Worker(NodeContext node, String name, int slots, Scheduler forTasks, UnaryOperator<ObjectStore> cached) {
         this.node = node;
         this.name = name + "#" + node.scheduler().uniqueName().substring(0, 8);
         this.slots = slots;
-        this.lanes = new Lanes(node, forTasks);
+        this.lanes = new Lanes(node, forTasks, cached);
         this.lifetime = new Lifetime(node.scheduler());
     }
 

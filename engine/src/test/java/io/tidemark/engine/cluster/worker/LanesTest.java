@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,7 +42,8 @@ class LanesTest {
                     (_, _, _) -> new byte[0],
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT),
-            scheduler);
+            scheduler,
+            UnaryOperator.identity());
     private final NodeContext build = lanes.contextOf(Lane.BUILD);
 
     @AfterEach
