@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,10 @@ public final class ClusterHealth implements StoreHealth {
 
     /** The others must carry the load. Passing over every busy store would send all of it to one, and make that the slowest. */
     private static final int STORES_FOR_EACH_SLOW_ONE_PASSED_OVER = 3;
+
+    private static final Duration UNNOTICED_DIFFERENCE = Duration.ofMillis(2);
+    /** Only writes show that a store is quick again. */
+    private static final double LEAST_SHARE = 0.1;
 
     private static final Duration QUICK = Duration.ofMillis(500);
     private static final Duration FIRST_REST = Duration.ofSeconds(3);
@@ -65,11 +70,21 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public boolean shouldPassOver(String location) {
+        return holderIs(location, Member::isPassedOver);
+    }
+
+    @Override
+    public boolean declines(String location) {
+        return holderIs(
+                location, member -> member.isPassedOver() || scheduler.random().nextDouble() >= member.share());
+    }
+
+    private boolean holderIs(String location, Predicate<Member> test) {
         if (!hasChoice()) {
             return false;
         }
         ObjectStore store = holder.apply(location);
-        return members.stream().anyMatch(member -> member.store.equals(store) && member.isPassedOver());
+        return members.stream().anyMatch(member -> member.store.equals(store) && test.test(member));
     }
 
     @Override
@@ -170,16 +185,29 @@ public final class ClusterHealth implements StoreHealth {
             return now;
         }
 
-        /** Against the middle one of its peers, since among many some are always quick by chance. */
+        /** Of a quick store's new objects. The square lets a store of half the capacity settle at a short queue. */
+        double share() {
+            double ratio = store.usualWrite()
+                    .flatMap(own -> usualWriteOfPeers()
+                            .map(usual ->
+                                    (double) usual.plus(UNNOTICED_DIFFERENCE).toNanos() / Math.max(1, own.toNanos())))
+                    .orElse(1.0);
+            return Math.max(ratio * ratio, LEAST_SHARE);
+        }
+
         private boolean lagsBehind() {
+            return store.usualWrite()
+                    .flatMap(own -> usualWriteOfPeers().filter(usual -> isFarSlower(own, usual)))
+                    .isPresent();
+        }
+
+        /** The middle one, since among many some are always quick by chance. */
+        private Optional<Duration> usualWriteOfPeers() {
             List<Duration> others = wellPeers()
                     .flatMap(peer -> peer.usualWrite().stream())
                     .sorted()
                     .toList();
-            return !others.isEmpty()
-                    && store.usualWrite()
-                            .filter(own -> isFarSlower(own, others.get((others.size() - 1) / 2)))
-                            .isPresent();
+            return others.isEmpty() ? Optional.empty() : Optional.of(others.get((others.size() - 1) / 2));
         }
 
         private Stream<WatchedStore> wellPeers() {

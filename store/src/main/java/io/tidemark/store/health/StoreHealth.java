@@ -21,6 +21,11 @@ public interface StoreHealth {
         return false;
     }
 
+    /** Whether this draw is turned down. A store that is slower than its peers turns down a share of them, so it need not be overloaded first. */
+    default boolean declines(String location) {
+        return shouldPassOver(location);
+    }
+
     default List<StoreTrouble> troubles() {
         return List.of();
     }
@@ -33,7 +38,7 @@ public interface StoreHealth {
     /** An object's name decides its store, so this draws random names until their objects avoid those that limp. */
     default <T> T choose(Supplier<T> draw, Function<T, List<String>> locations) {
         T name = draw.get();
-        for (int i = 1; i < MOST_DRAWS && locations.apply(name).stream().anyMatch(this::shouldPassOver); i++) {
+        for (int i = 1; i < MOST_DRAWS && locations.apply(name).stream().anyMatch(this::declines); i++) {
             name = draw.get();
         }
         return name;

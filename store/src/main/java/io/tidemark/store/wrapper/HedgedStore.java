@@ -3,6 +3,7 @@ package io.tidemark.store.wrapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
@@ -10,8 +11,10 @@ import io.tidemark.store.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -31,7 +34,8 @@ public final class HedgedStore extends ForwardingStore {
 
     private final Scheduler scheduler;
     private final AtomicInteger inFlight = new AtomicInteger();
-    private final HedgeDelay usual = new HedgeDelay(Duration.ofMillis(5), 2);
+    /** By bucket, or a store that is slower than the others would get every request twice. */
+    private final Map<String, HedgeDelay> usual = new ConcurrentHashMap<>();
 
     /**
      * Every read of the latest instant waits for the next slot of a log. MinIO puts a read that meets the slot's write
@@ -57,7 +61,7 @@ public final class HedgedStore extends ForwardingStore {
         }
         ReadChecks.requireValid(slice, target, targetOffset);
         // The loser outlives this call, so it must not write to the caller's array.
-        byte[] bytes = hedge(usual, () -> {
+        byte[] bytes = hedge(usualFor(slice.location()), () -> {
             byte[] own = new byte[(int) slice.length()];
             inner.read(slice, etag, own, 0);
             return own;
@@ -67,12 +71,17 @@ public final class HedgedStore extends ForwardingStore {
 
     @Override
     public byte[] get(String location) {
-        return hedge(LOG_SLOT.matcher(location).matches() ? forSlots : usual, () -> inner.get(location));
+        return hedge(LOG_SLOT.matcher(location).matches() ? forSlots : usualFor(location), () -> inner.get(location));
     }
 
     @Override
     public Optional<ObjectInfo> stat(String location) {
-        return hedge(usual, () -> inner.stat(location));
+        return hedge(usualFor(location), () -> inner.stat(location));
+    }
+
+    private HedgeDelay usualFor(String location) {
+        return usual.computeIfAbsent(
+                Locations.bucketOf(inner.uriOf(location)), bucket -> new HedgeDelay(Duration.ofMillis(5), 2));
     }
 
     private <T> CompletableFuture<T> send(Supplier<T> request) {

@@ -98,6 +98,21 @@ class ClusterHealthTest {
     }
 
     @Test
+    void aStoreTwiceAsSlowGetsAQuarterAsManyObjects() {
+        stores.get(1).millis = 100;
+        stores.get(2).millis = 48;
+        write(1, 3);
+        write(2, 3);
+
+        assertThat(health.shouldPassOver("1")).isFalse();
+        assertThat(Stream.generate(() -> health.choose(() -> "" + clock.random().nextInt(1, 3), List::of))
+                        .limit(10_000)
+                        .filter("1"::equals)
+                        .count())
+                .isBetween(1700L, 2300L);
+    }
+
+    @Test
     void oneSlowWriteMeansNothingAndNorDoesSlownessEverywhere() {
         write(1, 4);
         write(2, 4);
