@@ -15,6 +15,7 @@ Row = tuple[Any, ...]
 CALLS = "calls.jsonl.gz"
 FAULTS = "faults.jsonl"
 NO_REPLY = 0
+LEVEL_RELEASED = "restart-at-newest-level"
 
 _EPOCH = time.time() - time.monotonic()
 

@@ -118,7 +118,7 @@ def stamps(*written: list[Any]) -> list[list[Any]]:
 
 def table(instant: int, *indexes: str) -> Json:
     shape = {"columns": [{"name": "weight"}], "indexes": [{"name": name} for name in indexes]}
-    return {"instant": instant, "oldest_instant": 1, "sequencer": "s"} | shape
+    return {"instant": instant, "oldest_instant": 1, "sequencer": "s", "feature_level": 1} | shape
 
 
 def events(*shown: Json) -> Json:

@@ -25,7 +25,7 @@ from sample import (
 )
 
 from historycheck.judge.verdict import Promise
-from historycheck.record import Fault, Json
+from historycheck.record import LEVEL_RELEASED, Fault, Json
 
 LOWER_LIMIT = status("building", 0, 10) | {"max_rows_per_second": 10}
 
@@ -46,6 +46,7 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "a time means too late an instant": ("by time", rows(8, A3, C1, HELD), 200, Promise.FRESH),
     "a dropped index comes back": ("listing", table(11, "i", "j"), 200, Promise.DROPS_ARE_FINAL),
     "a creation gets an older index": ("plan j", status("building", 0), 200, Promise.DROPS_ARE_FINAL),
+    "a feature level falls": ("table", table(1) | {"feature_level": 2}, 200, Promise.LEVEL_RISES),
     "a limit is ignored": ("limit", LOWER_LIMIT, 200, Promise.LIMITS_STAY),
     "an earlier limit comes back": ("limited", LOWER_LIMIT, 200, Promise.LIMITS_STAY),
     "a commit is lost": ("last scan", rows(13, A3, C1), 200, Promise.DURABLE),
@@ -232,6 +233,18 @@ class JudgeTest(unittest.TestCase):
         ):
             sample = Sample()
             sample.add("rows", "plan", {}, reply, {"at": 3, "rows": 2}, status_code)
+            self.assertEqual(broken, list(sample.verdict().violations))
+
+    def test_a_level_never_falls_and_must_rise_once_it_is_released(self) -> None:
+        for first, last, released, broken in (
+            (1, 2, True, []),
+            (2, 1, False, [Promise.LEVEL_RISES]),
+            (1, 1, True, [Promise.LEVEL_RISES]),
+        ):
+            sample = Sample()
+            sample.calls["table"].reply["feature_level"] = first
+            sample.calls["listing"].reply["feature_level"] = last
+            sample.faults += [Fault(LEVEL_RELEASED, 1, 2, ["s"])] * released
             self.assertEqual(broken, list(sample.verdict().violations))
 
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:

@@ -23,6 +23,7 @@ from .node import Node
 NODE_OPTIONS = [
     "--cache-mib=4",
     "--disk-cache-mib=64",
+    "--level-delay-seconds=1",
     "--set=upkeep_millis=2000",
     "--set=clean_millis=3000",
     "--set=checkpoint_slots=20",
@@ -37,6 +38,7 @@ NODE_OPTIONS = [
     "--set=pack_parts=4",
     "--set=file_rows=500",
 ]
+HOLD_LEVEL = "--feature-level=1"
 _CHECK_HISTORY = Path(__file__).parents[3] / "bin/check-history"
 _LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
@@ -121,6 +123,7 @@ class Cluster:
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
         node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS, *self._overrides]
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
+        node.command += [HOLD_LEVEL] if role == "server" else []
         node.start()
         self._cleanup.callback(node.kill)
         return node

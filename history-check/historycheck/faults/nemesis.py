@@ -1,13 +1,15 @@
 """Chooses faults, their victims and their lengths."""
 
 import asyncio
-from collections.abc import Iterator
+import contextlib
+from collections.abc import AsyncIterator, Iterator
+from math import inf
 from pathlib import Path
 from random import Random
 
 from ..load.tables import tables
-from ..record import Fault, add_fault, now
-from .cluster import Cluster, get
+from ..record import LEVEL_RELEASED, Fault, add_fault, now
+from .cluster import HOLD_LEVEL, Cluster, get
 from .harm import harm, is_possible
 from .kinds import KINDS, Kind
 from .node import Node
@@ -25,37 +27,61 @@ class Nemesis:
         self._random = Random(seed)
         self._tables = tables(seed)
         self._stopped: set[Node] = set()
+        self._until = inf
         self._names = [name for name in names or KINDS if is_possible(cluster, KINDS[name])]
         if names and names != self._names:
             raise SystemExit(f"Cannot make all of {names} with these options. See docs/history-check.md.")
         self._deck = self._deal()
 
-    async def work(self, until: float, at_once: int) -> None:
-        await asyncio.gather(*(self._one_after_another(until) for _ in range(at_once)))
+    async def work(self, seconds: float, share_at_level_1: float, at_once: int) -> None:
+        """The faults go on while the level is released, and that time does not count."""
+
+        async def keep_time() -> None:
+            await asyncio.sleep(seconds * share_at_level_1)
+            if share_at_level_1 < 1:
+                await self._release_the_level()
+            self._until = now() + seconds * (1 - share_at_level_1)
+
+        await asyncio.gather(keep_time(), *(self._one_after_another() for _ in range(at_once)))
+
+    async def _release_the_level(self) -> None:
+        """Restarts the servers one at a time, as an operator would."""
+        for server in self._cluster.servers:
+            async with self._claim({server}):
+                server.command.remove(HOLD_LEVEL)
+                start = now()
+                async with harm(self._cluster, KINDS["terminate"], [server]):
+                    await asyncio.sleep(1)
+            add_fault(self._folder, Fault(LEVEL_RELEASED, start, now(), [server.peer_url]))
+
+    @contextlib.asynccontextmanager
+    async def _claim(self, nodes: set[Node]) -> AsyncIterator[None]:
+        """Only one fault at a time may stop and start a process."""
+        while nodes & self._stopped:
+            await asyncio.sleep(0.1)
+        self._stopped |= nodes
+        yield
+        self._stopped -= nodes
 
     def _deal(self) -> Iterator[str]:
         """Every kind has its turn before any comes again."""
         while True:
             yield from self._random.sample(self._names, len(self._names))
 
-    async def _one_after_another(self, until: float) -> None:
+    async def _one_after_another(self) -> None:
         while True:
             await asyncio.sleep(self._random.uniform(1, 4))
-            if now() > until:
+            if now() > self._until:
                 return
             name = next(self._deck)
             kind = KINDS[name]
             victims = await self._victims(kind)
-            claimed = set(victims if kind.process else [])
-            while claimed & self._stopped:
-                await asyncio.sleep(0.1)
-            self._stopped |= claimed
-            seconds = self._random.uniform(*self._random.choices(list(_SECONDS), list(_SECONDS.values()))[0])
-            start = now()
-            ahead = self._move_clock(victims[0]) if kind.moves_clock else 0
-            async with harm(self._cluster, kind, victims):
-                await asyncio.sleep(min(seconds, max(1, until - start)))
-            self._stopped -= claimed
+            async with self._claim(set(victims if kind.process else [])):
+                seconds = self._random.uniform(*self._random.choices(list(_SECONDS), list(_SECONDS.values()))[0])
+                start = now()
+                ahead = self._move_clock(victims[0]) if kind.moves_clock else 0
+                async with harm(self._cluster, kind, victims):
+                    await asyncio.sleep(min(seconds, max(1, self._until - start)))
             urls = [node.peer_url for node in victims]
             add_fault(self._folder, Fault(name, start, now(), urls, ahead, delays_clients=kind.packets == "everyone"))
 

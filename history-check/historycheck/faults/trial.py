@@ -37,7 +37,7 @@ async def trial(folder: Path, options: Namespace) -> None:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
                 await Nemesis(cluster, folder, options.seed, options.fault).work(
-                    now() + options.seconds, options.at_once
+                    options.seconds, options.share_at_level_1, options.at_once
                 )
                 for node in cluster.nodes:
                     if node.has_exited():

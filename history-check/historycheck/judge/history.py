@@ -1,6 +1,6 @@
 """Puts a whole record before every judge, table by table."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from ..record import Call, Fault
 from .answers import judge_answers
@@ -12,6 +12,7 @@ from .existence import judge_columns, judge_existence
 from .figures import figures
 from .following import judge_following
 from .instants import judge_freshness, judge_retention
+from .levels import judge_levels
 from .limits import judge_limits
 from .order import HighWater
 from .plans import judge_plans
@@ -37,6 +38,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     clocks = [0, *(fault.clock_seconds for fault in faults)]
     skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
     late_creations = 0
+    commits_by_level: Counter[int] = Counter()
     all_commits: list[Commit] = []
     all_builds: list[Build] = []
     by_table = defaultdict(list)
@@ -57,6 +59,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_answers(definition, calls, commits, builds, verdict)
         judge_errors(definition["request_seconds"] - skew, calls, commits, builds, verdict)
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
+        commits_by_level += judge_levels(calls, commits, faults, verdict)
         for build in builds:
             judge_build(build, verdict)
             judge_limits(build, faults, verdict)
@@ -68,6 +71,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     followed_reads = sum(judge_following(by_table[table], verdict) for table in followed)
     verdict.figures = figures(record, all_commits, all_builds, faults)
     verdict.figures["plans_of_rows"] = judge_plans(record, verdict)
+    verdict.figures["commits_by_level"] = commits_by_level
     verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
     return verdict
 

@@ -20,6 +20,7 @@ class Promise(Enum):
     DROPS_ARE_FINAL = "A dropped index or table stays away, unless the network delayed an unguarded creation"
     LIMITS_STAY = "A build has its last rate limit, unless the network delayed an unguarded earlier one"
     COLUMNS_STAY = "An added column is in every later view of its table"
+    LEVEL_RISES = "A table's feature level never falls, and rises once no node holds it down"
     DURABLE_PROGRESS = "A build's progress never goes back"
     HONEST_ERRORS = "No reply is malformed, a bug, damage, or a groundless refusal"
     RECOVERS = "After the faults every commit has an outcome, builds end and all servers answer"
