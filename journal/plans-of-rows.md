@@ -32,7 +32,7 @@ encoding, at the price of a file for each task. Neither was built. The server st
 
 The first run took 39 s for every plan. I guessed at starved workers, and raising their priority changed nothing. A thread dump showed
 the quick lane's old limit of 100 requests a second, which [isolation](isolation.md) has since replaced. I took the matter for closed, having measured at one commit a second.
-At seven, the new limits of background work were as bad. So these reads now have none, as on a server. Lookups of 10,000 rows, two a second,
+At seven, the new limits of background work were as bad. So these reads got none, as on a server, and [later](passing-the-failover-check.md) only the loose one. Lookups of 10,000 rows, two a second,
 on 40 million rows with two servers of four cores (`bench lookup --windows postcodes`), one run each on a busy machine:
 
 | Rows are fetched by | p50 | p99 | The servers' CPU for each |

@@ -1,6 +1,6 @@
 # Maintenance in terms of 20 seconds
 
-Release 0.2.0 [failed the failover check](failover-at-peak-load.md#with-settling-by-key) by more than 0.1.0 had. This is what was behind that, what was changed, and why the check **still fails**, though by much less.
+Release 0.2.0 [failed the failover check](failover-at-peak-load.md#with-settling-by-key) by more than 0.1.0 had. This is what was behind that, what was changed, and why the check still failed, though by much less. [Further changes](passing-the-failover-check.md) made it pass.
 
 ## How we looked
 
