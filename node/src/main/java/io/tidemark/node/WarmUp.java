@@ -15,7 +15,6 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
-import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
@@ -58,7 +57,6 @@ final class WarmUp {
     /** Returns how many entries it merged. */
     static long run() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            Codecs.loadSnappy();
             WarmUp warmUp = new WarmUp(scheduler);
             List<ParquetSource> files =
                     IntStream.range(0, FILES).mapToObj(warmUp::writeFile).toList();

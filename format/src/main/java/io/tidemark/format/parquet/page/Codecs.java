@@ -17,7 +17,6 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
-import org.xerial.snappy.Snappy;
 
 /** Page compression. */
 public final class Codecs {
@@ -27,11 +26,6 @@ public final class Codecs {
     private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
 
     private Codecs() {}
-
-    /** Otherwise the first page of that kind waits while its library is unpacked. */
-    public static void loadSnappy() {
-        Snappy.getNativeLibraryVersion();
-    }
 
     public static int zstdBound(int length) {
         return Math.toIntExact(Zstd.compressBound(length));
@@ -54,11 +48,10 @@ public final class Codecs {
         int length = source.remaining();
         int produced = switch (codec) {
             case ZSTD -> decompressZstd(bytes, start, length, target, size);
-            // Snappy's native code trusts the length in its input.
-            case SNAPPY ->
-                Snappy.uncompressedLength(bytes, start, length) == size
-                        ? Snappy.uncompress(bytes, start, length, target, 0)
-                        : -1;
+            case SNAPPY -> {
+                SnappyDecoder.decompress(source, target, size);
+                yield size;
+            }
             case GZIP ->
                 drain(new GZIPInputStream(new ByteArrayInputStream(bytes, start, length), 1 << 13), target, size);
             case BROTLI -> drain(new BrotliInputStream(new ByteArrayInputStream(bytes, start, length)), target, size);

@@ -19,6 +19,12 @@ final class PageBytes implements AutoCloseable {
     static final int LEAST_READ_BYTES = 128 << 10;
     static final int MOST_READ_BYTES = 2 << 20;
 
+    /**
+     * The most that Snappy's usual compressors make of a block. They refer to nothing outside it, so it can be decompressed
+     * alone. The format does not promise this, and what breaks it throws here.
+     */
+    private static final int MOST_SNAPPY_BYTES = 32 + BLOCK_BYTES + BLOCK_BYTES / 6;
+
     private static final int ZSTD_FLAGS_AT = 4;
     private static final int ZSTD_CHECKSUM_FLAG = 4;
 
@@ -29,7 +35,6 @@ final class PageBytes implements AutoCloseable {
     private final List<Block> blocks;
     private final CRC32 checksum = new CRC32();
     private final byte[] block = Buffers.take(BLOCK_BYTES);
-    private final byte[] scratch = Buffers.take(SnappyBlocks.MAX_PREAMBLE_BYTES + SnappyBlocks.MAX_STORED_BYTES);
     private @Nullable InputStream zstd;
     private boolean frameHasChecksum;
     private long likelyEnd;
@@ -56,11 +61,7 @@ final class PageBytes implements AutoCloseable {
     /** Takes what comes before the first block. */
     void begin() throws IOException {
         if (chunk.codec() == CompressionCodec.SNAPPY) {
-            ByteBuffer expected =
-                    SnappyBlocks.putPreamble(ByteBuffer.wrap(scratch), size).flip();
-            if (!take(expected.remaining()).equals(expected)) {
-                throw new IOException("it states two sizes");
-            }
+            take(SnappyDecoder.preambleLength(peek(SnappyDecoder.MAX_PREAMBLE_BYTES), size));
         } else if (chunk.codec() == CompressionCodec.ZSTD) {
             ByteBuffer frame = peek(ZSTD_FLAGS_AT + 1);
             frameHasChecksum = (frame.get(frame.position() + ZSTD_FLAGS_AT) & ZSTD_CHECKSUM_FLAG) != 0;
@@ -130,7 +131,6 @@ final class PageBytes implements AutoCloseable {
     @Override
     public void close() throws IOException {
         Buffers.giveBack(block);
-        Buffers.giveBack(scratch);
         if (zstd != null) {
             zstd.close();
         }
@@ -146,41 +146,37 @@ final class PageBytes implements AutoCloseable {
     private void loadTo(int wantedEnd) throws IOException {
         while (blockEnd < wantedEnd) {
             int length = Math.min(BLOCK_BYTES, size - blockEnd);
-            if (zstd != null) {
-                if (zstd.readNBytes(block, 0, length) < length) {
-                    throw new IOException("it is shorter than it states");
-                }
-            } else if (chunk.codec() == CompressionCodec.SNAPPY) {
-                SnappyBlocks.decompress(nextStoredBlock(length), scratch, block, length);
-            } else {
-                nextStoredBlock(length).get(block, 0, length);
+            if (zstd == null) {
+                loadBlock(length);
+            } else if (zstd.readNBytes(block, 0, length) < length) {
+                throw new IOException("it is shorter than it states");
             }
             blockStart = blockEnd;
             blockEnd += length;
         }
     }
 
-    private ByteBuffer nextStoredBlock(int length) throws IOException {
+    private void loadBlock(int length) throws IOException {
         int number = blockEnd / BLOCK_BYTES;
         long start = window.position();
-        ByteBuffer stored = take(number < blocks.size() ? blocks.get(number).length() : storedLength(length));
-        Block found = new Block(
-                start,
-                stored.remaining(),
-                PageSeal.bodyChecksum(stored.array(), stored.position(), stored.remaining()));
+        boolean snappy = chunk.codec() == CompressionCodec.SNAPPY;
+        if (number == blocks.size() && snappy) {
+            blocks.add(Block.of(start, take(SnappyDecoder.decompressTags(peek(MOST_SNAPPY_BYTES), block, length))));
+            return;
+        }
+        ByteBuffer stored = take(number < blocks.size() ? blocks.get(number).length() : length);
+        Block found = Block.of(start, stored);
         if (number == blocks.size()) {
             blocks.add(found);
         } else if (!found.equals(blocks.get(number))) {
             throw window.file()
                     .damaged(chunk.leaf(), "the bytes at " + start + " have changed since they were last read", null);
         }
-        return stored;
-    }
-
-    private int storedLength(int length) throws IOException {
-        return chunk.codec() == CompressionCodec.SNAPPY
-                ? SnappyBlocks.storedLength(peek(SnappyBlocks.MAX_STORED_BYTES), length)
-                : length;
+        if (snappy) {
+            SnappyDecoder.decompressTags(stored, block, length);
+        } else {
+            stored.get(block, 0, length);
+        }
     }
 
     /** The next stored bytes: at least this many, unless the body ends first. */

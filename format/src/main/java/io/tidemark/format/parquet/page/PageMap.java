@@ -1,4 +1,5 @@
 package io.tidemark.format.parquet.page;
+import java.nio.ByteBuffer;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,11 @@ public record PageMap(int size, long end, RoaringBitmap nulls, List<Block> block
 
     /** The stored form of {@link PageBytes#BLOCK_BYTES} of the body. */
     record Block(long start, int length, int checksum) {
+        static Block of(long start, ByteBuffer stored) {
+            int length = stored.remaining();
+            return new Block(start, length, PageSeal.bodyChecksum(stored.array(), stored.position(), length));
+        }
+
         long end() {
             return start + length;
         }
