@@ -36,7 +36,6 @@ public final class KeySort {
     private long[] records = {};
     private int count;
     private int spelledDepth;
-    private boolean sampleMissedKeys;
     private long[] codes = {};
     private int indexBits;
     private int indexMask;
@@ -68,7 +67,12 @@ public final class KeySort {
             int depth = ties[--tiesLength];
             int to = ties[--tiesLength];
             int from = ties[--tiesLength];
-            sortWindow(bytes, offsets, from, to, depth + sharedBytes(bytes, offsets, from, to, depth));
+            int shared = depth + sharedBytes(bytes, offsets, from, to, depth);
+            if (allEndAt(offsets, from, to, shared)) {
+                records[from] |= Long.MIN_VALUE;
+            } else {
+                sortWindow(bytes, offsets, from, to, shared);
+            }
         }
     }
 
@@ -126,14 +130,19 @@ public final class KeySort {
                 end = strides.end(start, to);
                 survey(bytes, offsets, start, end, depth, to - from < MANY_KEYS ? 1 : SAMPLE_STEP);
             }
+            boolean sampleMissedKeys;
             do {
                 window = code.fit(Long.SIZE - indexBits);
                 sampleMissedKeys = false;
                 for (int start = from, end; start < to; start = end) {
                     end = strides.end(start, to);
-                    longest = Math.max(longest, loadCoded(bytes, offsets, start, end, depth));
+                    if (WindowCode.isUnseen(loadCoded(bytes, offsets, start, end, depth))) {
+                        survey(bytes, offsets, start, end, depth, 1);
+                        sampleMissedKeys = true;
+                    }
                 }
             } while (sampleMissedKeys);
+            longest = code.longest();
         }
         recordSort.sort(records, from, to, indexBits);
         if (to - from == count && count >= MANY_KEYS && longest <= window && scattered()) {
@@ -170,7 +179,16 @@ public final class KeySort {
         return shared;
     }
 
-    /** Returns the most bytes that a key has left, as far as it matters. So does {@link #loadCoded}. */
+    /** Then they are one key, as most ties are in a column of few values. */
+    private boolean allEndAt(int[] offsets, int from, int to, int length) {
+        int rank = from;
+        while (rank < to && offsets[index(rank) + 1] - offsets[index(rank)] == length) {
+            rank++;
+        }
+        return rank == to;
+    }
+
+    /** Returns the most bytes that a key has left, as far as it matters. */
     private int loadPlain(byte[] bytes, int[] offsets, int from, int to, int depth) {
         int longest = 0;
         for (int rank = from; rank < to; rank++) {
@@ -194,27 +212,23 @@ public final class KeySort {
         }
     }
 
-    /** Shows the code any key that it cannot code yet, after which it must be fitted again. */
-    private int loadCoded(byte[] bytes, int[] offsets, int from, int to, int depth) {
+    /** Returns the union of the codes' bits. A call in this loop, however rare, would slow it. */
+    private long loadCoded(byte[] bytes, int[] offsets, int from, int to, int depth) {
         WindowCode windowCode = code;
         long[] pending = records;
         int mask = indexMask;
         int shift = indexBits;
-        int longest = 0;
+        long union = 0;
         for (int rank = from; rank < to; rank++) {
             int index = (int) pending[rank] & mask;
             int start = offsets[index] + depth;
             int left = Math.min(offsets[index + 1] - start, MAX_LEFT);
             long word = PaddedBytes.word(bytes, start) & LEADING_BYTES[left];
             long coded = windowCode.of(word, left);
-            if (WindowCode.isUnseen(coded)) {
-                windowCode.see(word, left);
-                sampleMissedKeys = true;
-            }
             pending[rank] = coded << shift | index;
-            longest = Math.max(longest, left);
+            union |= coded;
         }
-        return longest;
+        return union;
     }
 
     private void markGroups(int from, int to) {

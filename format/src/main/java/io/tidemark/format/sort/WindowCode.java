@@ -57,6 +57,15 @@ final class WindowCode {
         return window;
     }
 
+    /** The most bytes that a key which it has seen had left. */
+    int longest() {
+        int left = MAX_WINDOW + 1;
+        while (seen[LENGTHS + left] == 0) {
+            left--;
+        }
+        return left;
+    }
+
     /** Whether this result of {@link #of} is no code, as its key has a byte or a length that was not seen. */
     static boolean isUnseen(long code) {
         return code >= UNSEEN;
