@@ -1,4 +1,8 @@
 package io.tidemark.core;
+import java.util.function.ToLongFunction;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
 
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
@@ -20,6 +24,18 @@ public final class ObjectPool<K, T> {
     public T take(K kind, Supplier<T> make) {
         T spare = poll(kind);
         return spare == null ? make.get() : spare;
+    }
+
+    /** Takes the smallest spare that has the wanted size, or else the largest, so that few have to grow. */
+    public synchronized Optional<T> takeFitting(K kind, ToLongFunction<T> size, long wanted) {
+        Deque<SoftReference<T>> spares = byKind.getOrDefault(kind, new ArrayDeque<>());
+        Optional<T> best = spares.stream()
+                .map(SoftReference::get)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparing((T spare) -> size.applyAsLong(spare) < wanted)
+                        .thenComparingLong(spare -> Math.abs(size.applyAsLong(spare) - wanted)));
+        spares.removeIf(spare -> spare.refersTo(null) || spare.refersTo(best.orElse(null)));
+        return best;
     }
 
     /** Nothing else may use the object from here on. */

@@ -18,12 +18,14 @@ final class ExternalSort {
 
     private record Sorted(List<Shard> shards, boolean inOrder) {}
 
+    private record Spare(EntrySorter sorter, int mostRows) {}
+
     private static final int PARTS_PER_RANGE = 32;
 
     private final KeptPieces store;
     private final Scheduler scheduler;
     private final RunLimits limits;
-    private final ObjectPool<Layout, EntrySorter> sorters = new ObjectPool<>();
+    private final ObjectPool<Layout, Spare> sorters = new ObjectPool<>();
 
     ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits) {
         this.store = store;
@@ -63,7 +65,10 @@ final class ExternalSort {
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int firstOrdinal, int rows, RunUse use, Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use)) {
-            EntrySorter sorter = sorters.take(layout, () -> EntrySorter.of(layout, new Strides(scheduler::giveWay)));
+            int count = rows - firstOrdinal;
+            Spare spare = sorters.takeFitting(layout, Spare::mostRows, count)
+                    .orElseGet(() -> new Spare(EntrySorter.of(layout, new Strides(scheduler::giveWay)), 0));
+            EntrySorter sorter = spare.sorter();
             PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
             writer.startAt(firstOrdinal);
             for (FileKeys file : files) {
@@ -80,7 +85,7 @@ final class ExternalSort {
             boolean inOrder = writer.finish();
             // A sorter that has met both many keys and long keys would keep the memory for both.
             if (sorter.heldBytes() <= limits.sortBytes() + limits.sortBytes() / 8) {
-                sorters.giveBack(layout, sorter);
+                sorters.giveBack(layout, new Spare(sorter, Math.max(spare.mostRows(), count)));
             }
             return new Sorted(shards.shards(), inOrder);
         }

@@ -41,9 +41,9 @@ final class PieceWriter {
         }
     }
 
-    /** To one of two sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */
+    /** To one of four sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */
     private static long roundedUp(int count) {
-        long step = Math.max(1, Integer.highestOneBit(count) / 2);
+        long step = Math.max(1, Integer.highestOneBit(count) / 4);
         return (count + step - 1) / step * step;
     }
 
