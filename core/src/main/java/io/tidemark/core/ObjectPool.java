@@ -1,15 +1,15 @@
 package io.tidemark.core;
-import java.util.function.ToLongFunction;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.Optional;
 
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.tidemark.format.parquet.page;
-import java.nio.ByteBuffer;
 
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
