@@ -15,6 +15,7 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.Run;
@@ -23,7 +24,9 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.log.Smile;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +37,7 @@ final class WarmUp {
     private static final int ROUNDS = 10;
     private static final int FILES = 3;
     private static final int ROWS_PER_FILE = 40_000;
+    private static final int TEXT_ROWS = 10_000;
     private static final int RANGES = 2;
     private static final int CACHE_BYTES = 8 << 20;
     private static final Output OUTPUT = new Output("runs/");
@@ -58,16 +62,26 @@ final class WarmUp {
     static long run() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             WarmUp warmUp = new WarmUp(scheduler);
+            byte[] text = warmUp.text();
             List<ParquetSource> files =
                     IntStream.range(0, FILES).mapToObj(warmUp::writeFile).toList();
             long entries = 0;
             for (int round = 0; round < ROUNDS; round++) {
+                Codecs.rehearseSnappy(text);
                 for (IndexSpec index : MadeUpRows.INDEXES) {
                     entries += warmUp.build(index, files);
                 }
             }
             return entries;
         }
+    }
+
+    /** Has short and long literals, and copies of every kind, so that real pages take no branch that is new. */
+    private byte[] text() {
+        return rows.next(TEXT_ROWS)
+                .map(row -> row[1] == null ? "-".repeat(200) : "$\0\0\0" + row[0] + row[1])
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     private ParquetSource writeFile(int number) {

@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,6 +18,7 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
+import org.xerial.snappy.Snappy;
 
 /** Page compression. */
 public final class Codecs {
@@ -26,6 +28,15 @@ public final class Codecs {
     private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
 
     private Codecs() {}
+
+    /** For warming up: we write no Snappy, so the library makes what our decoder then reads. */
+    public static void rehearseSnappy(byte[] sample) {
+        try {
+            SnappyDecoder.decompress(ByteBuffer.wrap(Snappy.compress(sample)), new byte[sample.length], sample.length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     public static int zstdBound(int length) {
         return Math.toIntExact(Zstd.compressBound(length));
