@@ -71,9 +71,7 @@ The plain table is not compacted, and its ingested files have no statistics, whi
 
 ## What is left
 
-Spark evaluates a range of days itself on our own tables, which have no partitions, and so reads the time column. On a plain table that is
-partitioned by day it does not. I take that for most of why [short scans are slower](../docs/performance/iceberg.md), and statistics cannot help it. Such a plan also waits
-about 0.1 s for settling. Whole rows from large pages cost the workers 16% of the bytes that Spark would read, unless the index covers them.
+Own tables have no partitions, so Spark scans a new range of whole days more slowly ([why](scans-of-days.md)). Whole rows from large pages cost the workers 16% of the bytes that Spark would read, unless the index covers them.
 
 The simulation has no Iceberg client. It checks the engine's part of a plan against the model, and finds its four mutations within eight seeds.
 It caught a copy through an index's first columns that no other test had.

@@ -52,7 +52,20 @@ The bytes include the server's other work. None of this was measured at 30 billi
 
 ## Covered lookups
 
-[The manual](../../docs/performance/covering.md) has the figures. Filters of the delete log and a cache of files in debt cut the median of a large lookup by about 22% together, and it still costs 20 to 70 ms of a server's CPU.
+[The manual](../../docs/performance/covering.md) has the figures of `0c1b8b65` on cores of its own. Four earlier runs for each table, on a busy machine, gave:
+
+| Lookup | p50, ms | p99, ms | Windows over the goal |
+| --- | ---: | ---: | --- |
+| Own table, 10,500 rows | 26 to 70 | 37 to 250 | 2 of 12 |
+| Own table, a key | 1.5 to 3.9 | 2.9 to 13.5 | 5 of 12 |
+| Followed, 10,400 rows | 33 to 62 | 102 to 360 | All |
+| Followed, a key | 19 to 36 | 81 to 368 | All |
+| Followed with `max_lag_ms`, 10,400 rows | 22 to 49 | 30 to 74 | None |
+| Followed with `max_lag_ms`, a key | 1.1 to 5.4 | 2.7 to 22 | 2 of 12 |
+
+The later runs had two stalls that we did not explain: 1.2 s among an own table's large lookups, and 0.2 s among a followed table's keys. Neither was profiled.
+
+Filters of the delete log and a cache of files in debt cut the median of a large lookup by about 22% together, and it still costs 20 to 70 ms of a server's CPU.
 An uncovered lookup of one wide row first reads 23 MB from Spark's or pyarrow's files and 321 MB from DuckDB's, and under 2 MB when repeated.
 
 ## SQL
