@@ -23,7 +23,7 @@ Stopping at a live row is exact because a commit supersedes every earlier row of
 ## The runs
 
 All used seed 12 and 20 million rows on 19 machines: a log, six upload and four data MinIOs of 2 cores, three servers of 8, four workers of 4, and a client of 8. Runs 1, 2 and 3 each had new machines, and run 4 had those of run 3.
-The servers had an extra thread that logged the stacks of slow lookups, and run 1 had a profiler too.
+The servers had an extra thread that logged the stacks of slow lookups, and run 1 had a profiler too. The feature level rises only after five calm minutes, so the tables stayed at level 1.
 
 | Run | Code | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Verdict |
 | --- | --- | ---: | ---: | ---: | ---: | --- |

@@ -42,7 +42,7 @@ spec:
             - {name: TIDEMARK_JAVA_OPTS, value: "-Xmx9g -Xms4g -XX:NewSize=512m -XX:MaxNewSize=3g -XX:+UseParallelGC -XX:ActiveProcessorCount=8"}
           ports: [{name: http, containerPort: 7420}]
           resources:
-            requests: {cpu: "8", memory: 11Gi, ephemeral-storage: 20Gi}
+            requests: {cpu: "8", memory: 11Gi, ephemeral-storage: 24Gi}
             limits: {memory: 11Gi}
           readinessProbe: {httpGet: {path: /health, port: http}, timeoutSeconds: 5}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}

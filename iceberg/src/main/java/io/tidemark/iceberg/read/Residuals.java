@@ -33,6 +33,7 @@ record Residuals(CatalogTable table, Collection<Long> files) {
     }
 
     private Set<Long> proving(JsonNode bound) {
+        // A column filter matches too much for floats, but their statistics are never trusted.
         // A name in another letter case proves nothing, so the request's own rule for it is not needed.
         return Json.read("filter", () -> ExpressionParser.fromJson(bound)) instanceof UnboundPredicate<?> predicate
                 ? ColumnFilter.of(predicate, table.iceberg(), true)
