@@ -55,7 +55,27 @@ In a worker, with all 32 cores busy, it lost. Core-seconds for 100 million keys 
 | Ours, even with a warm-up of its own | 36 to 37 | 26 | 6.1 to 6.6 |
 
 Two earlier machines agree: 29 core-seconds for a first build with the library on one, and 31 to 34 with ours on the other. My guess is that a core's second thread fills the gaps that mispredictions leave,
-so that instructions count and ours has more. The library is back. Fetches find its blocks by a walk over the tags.
+so that instructions count and ours has more. The library came back.
+
+## Snappy again
+
+The library still took 36% of a key build's samples on Spark's files. If instructions count, the remedy is fewer of them, and not fewer branches. A literal is always followed by a copy, so `SnappyDecoder` takes the two in one turn.
+Then neither needs to choose its source, input and output need not share an array, and 16 bytes are enough for most moves. Nanoseconds a row, by turns in one process, as the best of 15 and, in brackets, in the process that a busy machine slowed most:
+
+| Decoder | UUID | Postcode |
+| --- | --- | --- |
+| The library | 61 (93) | 22 (32) |
+| One move of 32 bytes for either kind of tag, as before | 62 (92) | 20 (28) |
+| The same through `System.arraycopy` | 77 (104) | 29 (37) |
+| The same with no bounds checks, which we would not ship | 48 (61) | 14 (19) |
+| A literal and a copy in each turn | 40 (62) | 16 (24) |
+| **The same, with moves of 16 bytes and no shared array**, in a second run | 34, beside the library's 50 | 14, beside 19 |
+
+Alone, in a loop of sorting tasks on Spark's files, it took a key from 155 to 113 ns by the medians and from 109 to 100 by the best runs, and a postcode from 112 to 97 and from 87 to 80. That machine was busy.
+With the changes to sorting too, later key builds of 100 million rows took 15 to 17 core-seconds against 20 to 24, in three runs by turns.
+
+Code of our own must be compiled. With no warm-up, a first key build of 10 million rows took 1.27 to 1.39 s against the library's 0.86 to 1.25. With half a megabyte of text in each round of the warm-up it took 0.66 to 0.97 against 0.79 to 1.20.
+The library stays, to compress that text and as the tests' oracle. A fetch no longer walks a block's tags before it decodes them, which was not timed.
 
 ## One row of a large page
 

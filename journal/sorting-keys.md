@@ -105,6 +105,26 @@ By turns in one process, sorting 100 million postcodes went from 125 to 103 ns a
 cost 40 ns, so they became multiplications. A sample of every 32nd key seems to have kept step with the counter and missed values, so the step is a prime. And keys that are nearly in order are fetched for almost
 nothing, so spelling is used only when neighbours in the order lie far apart. They now take what they did: 120 ns against 125.
 
+## Two builds that had got slower
+
+**The skewed `status`.** By the profile, its loss against `64c9290` was all in the coding loop, which took 5,400 samples against 3,200. My guess is that a wider warm-up had made the compiler keep the loop's rare call, for a byte that the sample missed.
+That call is now made afterwards. And keys longer than the window, though all equal, were coded and sorted a second time, which they no longer are. On one thread of a busy machine the median row took 52 ns, then 46 with the first change, and 38 with both.
+Later builds took 0.9 to 1.1 s against 1.2 to 1.5. Writing out the coder's eight steps again gained nothing.
+
+**Later postcode builds on large files.** Some files of 10 million rows are sorted whole and the others in halves, and a task got whichever spare sorter came first. So each build grew more of them to the larger size,
+and the collector stopped all slots for up to half a second while one thread copied such an array. A task now gets the spare that fits best, and sizes are rounded more finely. Three builds allocate 1.8 GB for sorters in place of 3.2.
+With the new Snappy decoder too, the second build took 1.7 to 2.1 s against 3.5 to 3.9, on a machine that is slow to hand out memory. A first build there still takes 2 to 8 s, with either version.
+
+Four more ideas for first builds were tried with three clusters at once, on a host so uneven that the same code took 4.2 to 12.2 s. Their times prove nothing, so none was kept. The first two did shorten the collector's pauses in both rounds.
+
+| Idea | Seconds of pauses in four builds: first round, second |
+| --- | --- |
+| None | 1.3 to 1.7, 1.9 to 2.3 |
+| A sort buffer of 100 MiB, and so more shards | 0.4 to 0.5, 1.0 to 1.2 |
+| Keeping no pieces in memory when the store is a folder | 0.8 to 0.9, 1.4 to 1.7 |
+| That, and a nursery of 96 MiB | 0.9 to 1.1, 2.0 to 2.1 |
+| A sync for every 8 MiB | 1.4 to 1.5, not run |
+
 ## What is left
 
 The profile is flat. For ids, zstd takes about a quarter; hashing, dealing, sorting, packing and the kernel's copies take 5 to 8%

@@ -2,6 +2,8 @@
 
 ## Builds, by turns against `64c9290`
 
+[Later runs](builds-by-turns.md) are by turns with DuckDB too.
+
 `bench build --quiet --seed 91 --cpus 0-7 --repeats 2` on our own files in memory, on an idle machine, three runs each after one that warms up. The candidate is `315c5779`. Cells are the seconds of each run.
 
 | Rows | Build | `64c9290` | 0.3.0 |
