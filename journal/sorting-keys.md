@@ -113,7 +113,7 @@ Later builds took 0.9 to 1.1 s against 1.2 to 1.5. Writing out the coder's eight
 
 **Later postcode builds on large files.** Some files of 10 million rows are sorted whole and the others in halves, and a task got whichever spare sorter came first. So each build grew more of them to the larger size,
 and the collector stopped all slots for up to half a second while one thread copied such an array. A task now gets the spare that fits best, and sizes are rounded more finely. Three builds allocate 1.8 GB for sorters in place of 3.2.
-With the new Snappy decoder too, the second build took 1.7 to 2.1 s against 3.5 to 3.9, on a machine that is slow to hand out memory. A first build there still takes 2 to 8 s, with either version.
+With the new Snappy decoder too, the second build took 1.7 to 2.1 s against 3.5 to 3.9, on a machine that is slow to hand out memory. First builds there were no better: 2.2, 7.6 and 7.6 s against 6.0, 6.5 and 6.7.
 
 Four more ideas for first builds were tried with three clusters at once, on a host so uneven that the same code took 4.2 to 12.2 s. Their times prove nothing, so none was kept. The first two did shorten the collector's pauses in both rounds.
 
