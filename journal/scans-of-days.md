@@ -1,7 +1,7 @@
 # Why Spark scans a range of days more slowly on our own tables
 
 A day or a week took 40 to 100% longer than on the same files as an Iceberg table with a partition for each day. I had blamed reading the time column and waiting for settling. Both guesses were wrong.
-Spark reads that column on the plain table too, and our plan takes only 10 to 40 ms longer than its own.
+Spark reads that column on the plain table too, and our plan of a day or a week takes only 10 to 50 ms longer than its own.
 
 Cells are median milliseconds of `interop/bench sql`, plain table first and then our own, over 14 to 30 rounds by turns. Each column is one run, and only figures within a run compare well.
 
@@ -29,6 +29,8 @@ while the plain table runs one class for all days. A profile showed calls in tha
 | Residual filters | Taken, but Spark uses them only to skip row groups. |
 | Serve a spec by day that the files do not have | Spark would trust it for filters and joins. A file with rows of several days would have to be planned once for each, with the other days' rows as position deletes, and late events put such rows in most files. Writers would get the spec too. Not built. |
 | Real partitions by time | The cure, but writers, compaction and the stored records would all have to keep them. Not built. |
-| Follow the partitioned table | It keeps the source's specs, and is within 5% on whole days that have no deletes. |
+| Follow the partitioned table | It keeps the source's specs, and is within 10% on whole days that have no deletes. |
 
-A followed table's plan takes 10 to 30 ms longer than the plain table's, and up to 80 ms with deletes. It asks the source's catalog once more, since its client may have loaded a newer schema through another server. That is 11 to 13% of the shortest query.
+A followed table's plan takes 10 to 40 ms longer than the plain table's, and up to 85 ms with deletes. It asks the source's catalog once more, since its client may have loaded a newer schema through another server. That is 11 to 13% of the shortest query.
+
+The manual's figures of `a27b617e` are from two runs, with `--queries 12 --seconds 60` for the short scans and `--queries 2 --seconds 3` for the rest. Other work ran on the machine's other cores.
