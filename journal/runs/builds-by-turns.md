@@ -43,6 +43,7 @@ For 500,000 rows the cells are milliseconds:
 | `c1dabe3` | 924, 682, 691 | 145, 123, 127 | 529, 445, 384 | 137, 95, 140 |
 
 So one case is still slower than in `64c9290`: the first postcode build of 500,000 rows, by 30 ms. The key build just before it is 70 ms quicker. We did not find the cause.
+It may be that the nodes are still warming up. On another machine, in five runs by turns, it took 110 to 190 ms as usual, and 90 to 130 when twenty times as many key lookups came before it.
 
 | The skewed `status`, 100 million rows | First | Later |
 | --- | --- | --- |

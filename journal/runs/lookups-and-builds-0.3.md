@@ -37,6 +37,27 @@ DuckDB ran once, on another machine: 21.9 s for the key and 15.8 s for the postc
 Of the changes, only merging hashes inside the cache was timed by itself: 29 ns an entry against 42, with 2,500 inputs. The others are smaller warm-ups, less read-ahead from a folder, and keeping the sorted build's loops compiled.
 These gained nothing, and their code was not kept: other Snappy libraries, an unrolled hash, word copies, paired bit packing, gathering ordinals in sorted merges, `AlwaysTenure`, tasks of half the size, and ten slots.
 
+## The lookup experiments
+
+`bench/scripts/lookups.sh` on `b6632813`, one run each on an idle machine. Cells are the p50, p99 and longest, in milliseconds. All 904,168 answers of the first three experiments agreed with the model, and no lookup failed.
+
+| Experiment | Window | Keys | Postcodes, 31 in each window |
+| --- | --- | --- | --- |
+| `billion` | Keys, three times | 1.1, 5.6, 21; 1.1, 4.2, 12; 1.2, 4.7, 13 | |
+| | Uniform | 1.3, 5.0, 16 | |
+| | Postcodes | | 329, 659, 659 |
+| | Mixed | 1.5, 6.8, 21 | 64, 1,187, 1,187 |
+| | Sequencer frozen | 1.4, 795, 1,529 | |
+| | Sequencer killed | 1.3, 243, 508 | |
+| `wide` | Keys, twice | 2.0, 9.2, 43; 2.0, 9.2, 28 | |
+| `delay` | Cold, three times | 160, 365, 478; 156, 355, 446; 163, 370, 452 | |
+| `hot-key` | One version | 1.0, 3.7, 10 | |
+| | Unsettled | 4.4, 9.4, 17 | |
+| | Compacted | 6.0, 9.5, 14 | |
+| | Settled, at an old instant | 2.6, 5.1, 11 | |
+
+The hot key is slower than [in release 0.1](lookups-0.1.md#a-hot-key), whose medians were 0.4 to 2.4 ms. That was on another machine, and we did not look for a cause. `minio` was not run.
+
 ## Cold key lookups
 
 `bench upkeep --minio` on 300 million rows, on a busy machine, one run each, with 1,501 lookups in each of two windows. Three changes keep a cold server from overloading itself: the disk cache fills only blocks that are missed again and again,
