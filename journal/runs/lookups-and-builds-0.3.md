@@ -91,9 +91,12 @@ The later runs had two stalls that we did not explain: 1.2 s among an own table'
 Filters of the delete log and a cache of files in debt cut the median of a large lookup by about 22% together, and it still costs 20 to 70 ms of a server's CPU.
 An uncovered lookup of one wide row first reads 23 MB from Spark's or pyarrow's files and 321 MB from DuckDB's, and under 2 MB when repeated.
 
+`bench analyst` first showed a rise of the writes' p99 by 36% for covered lookups on a folder and 21% on one MinIO, and sixfold for uncovered ones on that MinIO. At `b6632813`, where workers' reads have a limit and a cache,
+32 cycles gave 10% for the first and 73% for the last. Those runs were not by turns with the earlier code, and we know of no change that explains the first. A change that holds a stream of long answers to the share of large requests was never measured, and was left out.
+
 ## SQL
 
-Part of `interop/bench sql --cores 6` on `04e089fa`, on a busy machine. Cells are the median seconds of three runs, and all answers agreed. The scans of days, which were slower on our own table, were not timed again.
+Part of `interop/bench sql --cores 6` on `04e089fa`, on a busy machine. Cells are the median seconds of three runs, and all answers agreed. The scans of days, which were slower on our own table, have [their own page](../scans-of-days.md).
 
 | Query | Plain | Own | Followed |
 | --- | ---: | ---: | ---: |
