@@ -76,6 +76,11 @@ public interface Scheduler {
         });
     }
 
+    /** As {@link #start}, but the work and all that it forks escape a lowered priority. The caller's own must be normal. */
+    default CompletableFuture<?> startUrgently(Runnable work) {
+        return start(work);
+    }
+
     /** Returns the future's value, or throws its own exception unwrapped. */
     default <T> T await(CompletableFuture<T> future) {
         while (!future.isDone()) {

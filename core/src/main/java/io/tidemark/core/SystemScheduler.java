@@ -27,14 +27,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();
     private final ExecutorService threads;
+    private final ThreadLocal<Boolean> isUrgent = ThreadLocal.withInitial(() -> false);
+    private final ExecutorService urgentThreads = pool(() -> isUrgent.set(true));
 
     public SystemScheduler() {
         this(() -> {});
     }
 
-    /** @param prepareThread runs first on each new thread */
+    /** @param prepareThread runs first on each new thread, but for those of {@link #startUrgently} */
     public SystemScheduler(Runnable prepareThread) {
-        threads = new ThreadPoolExecutor(
+        threads = pool(prepareThread);
+    }
+
+    private ExecutorService pool(Runnable prepareThread) {
+        return new ThreadPoolExecutor(
                 0, Integer.MAX_VALUE, IDLE_THREAD_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), work -> {
                     Thread thread = new Thread(
                             () -> {
@@ -78,8 +84,22 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
+        return fork(work, isUrgent.get() ? urgentThreads : threads);
+    }
+
+    @Override
+    public CompletableFuture<?> startUrgently(Runnable work) {
+        return fork(
+                () -> {
+                    work.run();
+                    return true;
+                },
+                urgentThreads);
+    }
+
+    private <T> CompletableFuture<T> fork(Supplier<T> work, ExecutorService pool) {
         try {
-            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), threads);
+            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), pool);
         } catch (RejectedExecutionException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
         }
@@ -137,5 +157,6 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     public void close() {
         timer.shutdownNow();
         threads.shutdownNow();
+        urgentThreads.shutdownNow();
     }
 }

@@ -12,6 +12,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
@@ -32,6 +33,7 @@ final class Lanes {
 
     private record Flow(int commitsPerSecond, long untilNanos) {}
 
+    private final Scheduler forTasks;
     private final YieldingScheduler standstill;
     private final YieldingScheduler ofRequests;
     private final NodeContext quick;
@@ -42,6 +44,7 @@ final class Lanes {
     private volatile long behindUntilNanos;
 
     Lanes(NodeContext node, Scheduler forTasks, UnaryOperator<ObjectStore> cached) {
+        this.forTasks = forTasks;
         standstill = new YieldingScheduler(forTasks);
         ofRequests = new YieldingScheduler(forTasks);
         behindUntilNanos = standstill.nanoTime();
@@ -58,8 +61,10 @@ final class Lanes {
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
 
-    Scheduler scheduler() {
-        return standstill;
+    /** Reads are turned away if upkeep falls far behind, so a busy machine must not starve it then. */
+    CompletableFuture<?> start(Lane lane, Runnable task) {
+        boolean urgent = (lane == Lane.QUICK || lane == Lane.UPKEEP) && upkeepIsBehind();
+        return urgent ? forTasks.startUrgently(task) : forTasks.start(task);
     }
 
     /** From another machine, only the requests to the stores that commits use can slow a write. */
@@ -92,7 +97,11 @@ final class Lanes {
     }
 
     private int ceilingOfUpkeep() {
-        return behindUntilNanos - standstill.nanoTime() > 0 ? LimitedStore.NO_LIMIT : ceiling();
+        return upkeepIsBehind() ? LimitedStore.NO_LIMIT : ceiling();
+    }
+
+    private boolean upkeepIsBehind() {
+        return behindUntilNanos - standstill.nanoTime() > 0;
     }
 
     private int ceiling() {

@@ -93,7 +93,7 @@ final class ServerLink {
             lanes.heed(url, besideServer, reply);
             for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());
-                lanes.scheduler().start(() -> runAndReport(assignment));
+                lanes.start(assignment.lane(), () -> runAndReport(assignment));
             }
         } catch (TidemarkException unreachable) {
             lifetime.pause(RETRY_PAUSE);

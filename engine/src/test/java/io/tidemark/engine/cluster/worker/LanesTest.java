@@ -27,7 +27,8 @@ class LanesTest {
             new Message.Assignments(List.of(), 7, false, Duration.ofMinutes(5).toNanos());
     private static final Message.Assignments GO = new Message.Assignments(List.of(), 7, false, 0);
 
-    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ThreadLocal<Boolean> lowered = ThreadLocal.withInitial(() -> false);
+    private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true));
     private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
         @Override
         public Optional<String> sharedEndpointOf(String location) {
@@ -66,6 +67,22 @@ class LanesTest {
         lanes.heed("server", true, STOP);
 
         assertWaitsUntilLifted(scheduler.start(build.scheduler()::giveWay), true);
+    }
+
+    @Test
+    void onlyUpkeepThatIsBehindEscapesTheLowPriority() {
+        assertThat(Lane.values()).allMatch(this::forksAtLowPriority);
+
+        lanes.heed("server", true, new Message.Assignments(List.of(), 7, true, 0));
+
+        assertThat(Lane.values()).filteredOn(this::forksAtLowPriority).containsExactly(Lane.READ, Lane.BUILD);
+    }
+
+    private boolean forksAtLowPriority(Lane lane) {
+        CompletableFuture<Boolean> seen = new CompletableFuture<>();
+        lanes.start(lane, () -> lanes.contextOf(lane).scheduler().start(() -> seen.complete(lowered.get())))
+                .join();
+        return seen.join();
     }
 
     private void assertWaitsUntilLifted(CompletableFuture<?> held, boolean besideServer) {
