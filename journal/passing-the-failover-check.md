@@ -23,7 +23,7 @@ Stopping at a live row is exact because a commit supersedes every earlier row of
 ## The runs
 
 All used seed 12 and 20 million rows on 19 machines: a log, six upload and four data MinIOs of 2 cores, three servers of 8, four workers of 4, and a client of 8. Runs 1, 2 and 3 each had new machines, and run 4 had those of run 3.
-The servers had an extra thread that logged the stacks of slow lookups, and run 1 had a profiler too. The feature level rises only after five calm minutes, so the tables stayed at level 1.
+In those four the servers had an extra thread that logged the stacks of slow lookups, and run 1 had a profiler too. The feature level rises only after five calm minutes, so the tables stayed at level 1.
 
 | Run | Code | Faults | Commits paused, worst | Lookups paused, worst | Most unsettled keys | Verdict |
 | --- | --- | ---: | ---: | ---: | ---: | --- |
@@ -31,6 +31,7 @@ The servers had an extra thread that logged the stacks of slow lookups, and run 
 | 2 | The first five | 6 | | | 88 million, and rising | Stopped, and would have failed |
 | 3 | All | 24 | 2.6 s | 0.88 s | 18 million | **Passed**: 112,793 answers right, none failed |
 | 4 | All, with one upload store ten times slower | 24 | 2.3 s | 0.72 s | 15 million | **Passed**: 112,803 answers right, none failed |
+| 5 | `6891c352`, with no extra thread, at level 2, on new machines | 24 | 2.2 s | 0.55 s | 12 million | **Passed**: 112,701 answers right, none failed |
 
 In run 2 the benchmark's heap grew during the run, by our mistake, so its writers first fell behind and then came at once. The store that stayed at 90% also lost 18% of its time to its host. We infer that it kept getting writes, but did not count its objects.
 
@@ -53,5 +54,5 @@ Before the first change, merges took about 104 MB a second on other machines.
 
 ## What is left
 
-The margin is small. The data stores were 70 to 90% busy at the end, at 250 million rows, and the tail was slowly growing, so a longer run on these machines would probably fail. The slowest postcode lookups took over 40 s, against a retention of 60.
+The margin is small. The data stores were 70 to 90% busy at the end, at 250 million rows, and in run 3 the tail was slowly growing, so a longer run on these machines would probably fail. The slowest postcode lookups took over 40 s, against a retention of 60.
 A killed server is back after 23 to 32 s, and reads the whole key index again for its filters. Servers' filters and cache fills are 90 MB a second, and are the next thing to cut.

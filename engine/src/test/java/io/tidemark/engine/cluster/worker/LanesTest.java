@@ -71,14 +71,14 @@ class LanesTest {
 
     @Test
     void onlyUpkeepThatIsBehindEscapesTheLowPriority() {
-        assertThat(Lane.values()).allMatch(this::forksAtLowPriority);
-
-        lanes.heed("server", true, new Message.Assignments(List.of(), 7, true, 0));
-
-        assertThat(Lane.values()).filteredOn(this::forksAtLowPriority).containsExactly(Lane.READ, Lane.BUILD);
+        assertThat(Lane.values()).allMatch(lane -> forksAtLowPriority(lane, false));
+        assertThat(Lane.values())
+                .filteredOn(lane -> forksAtLowPriority(lane, true))
+                .containsExactly(Lane.READ, Lane.BUILD);
     }
 
-    private boolean forksAtLowPriority(Lane lane) {
+    private boolean forksAtLowPriority(Lane lane, boolean behind) {
+        lanes.heed("server", true, new Message.Assignments(List.of(), 7, behind, 0));
         CompletableFuture<Boolean> seen = new CompletableFuture<>();
         lanes.start(lane, () -> lanes.contextOf(lane).scheduler().start(() -> seen.complete(lowered.get())))
                 .join();
