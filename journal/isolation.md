@@ -124,3 +124,17 @@ Fresh clusters built both indexes of 10 million rows under ingest, five or six t
 
 The server's and the worker's stay. The cache lost [again](first-build.md), though it was trained on this benchmark. The writer's showed nothing and went (`f69c7d7e`).
 The entries that a sequencer [encloses in merges](what-entries-cost-a-write.md#merges) stay for the request that they save for each commit and index, and a part's delayed rows for their 0.2 to 0.5 ms. Neither was measured again.
+
+## Low priority starved settling
+
+A [history check](runs/promises-0.3.md) failed on cores that other programs kept busy. No answer was wrong, but one table's settling finished twice in 300 s of faults, and its reads were turned away until 21 s after the last.
+Tasks ran at nice 10, so they got about a tenth of the share of each restarting server's thread, and no round ended before the next fault. The same seed on free cores kept under 4,300 keys unsettled.
+
+Maintenance that is behind already stopped yielding in every other way, so it now also runs on threads of normal priority. A thread cannot raise its own priority again, which is why those are a pool of their own. Builds and large lookups stay low.
+
+| The same seed, beside eight busy loops on its eight cores | Most unsettled keys | Reads turned away | Longest `SettleRange` | Verdict |
+| --- | ---: | ---: | ---: | --- |
+| Before | 31,155 | 246 | 5.2 s | Passed, since the refusals came during the faults |
+| After | 14,236 | 0 | 1.7 s | Passed |
+
+Each is one run. `cluster up` starts the whole worker at nice 10, so there this changes nothing. What it costs commits on a shared machine while maintenance is behind was not measured.
