@@ -2,22 +2,29 @@
 
 ## The history check
 
-These are all the runs of the final code, commit `6891c352`, on virtual machines with shared hosts. **None had a wrong answer, but [one failed](#the-failed-run).** All had `--rate 0.6`, and
+These are all the runs of the final code, commit `4cefd2c9`, and of `6891c352`, which lacks only the last fix. They ran on virtual machines with shared hosts. **None had a wrong answer, but [one failed](#the-failed-run) and prompted that fix.** All had `--rate 0.6`, and
 those on one machine had 8 cores and `--seconds 240 --share-at-level-1 0.25`. `COPIES` stands for the same options as [in 0.2](history-check-0.2.md).
 
-| Machines | Options | Result | Faults | Takeovers | Commits | Of them at level 2 | Scans and lookups | Counts | Plans of rows | Reads of a followed table | Builds made ready | Longest locked step |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Eight | `record --bulk-rows 40000 --seed 83`, 6 minutes | Passed | 34 | 35 | 5,289 | 3,212 | 2,604 | 70 | 202 | 0 | 58 | 0.33 s |
-| One, overloaded | `--workers 3 --bulk-rows 40000 --seed 81` | Passed | 30 | 20 | 1,979 | 1,136 | 447 | 9 | 5 | 5 | 16 | 0.995 s |
-| One, overloaded | `--store folder --seed 82 COPIES` | **Failed** | 33 | 21 | 4,419 | 2,761 | 2,110 | 68 | 165 | 15 | 27 | 0.88 s |
-| One | The same, as a control | Passed | 48 | 48 | 5,403 | 3,194 | 6,320 | 218 | 304 | 578 | 78 | 0.05 s |
+| Commit | Machines | Options | Result | Faults | Takeovers | Commits | Of them at level 2 | Scans and lookups | Counts | Plans of rows | Reads of a followed table | Builds made ready | Longest locked step |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `4cefd2c9` | Eight | `record --bulk-rows 40000 --seed 85`, 6 minutes | Passed | 37 | 31 | 5,424 | 3,177 | 2,265 | 64 | 122 | 0 | 64 | 0.37 s |
+| `4cefd2c9` | One | `--workers 3 --bulk-rows 40000 --seed 87` | Passed | 46 | 38 | 3,761 | 2,680 | 2,537 | 96 | 136 | 257 | 38 | 0.18 s |
+| `4cefd2c9` | One, overloaded † | `--store folder --seed 82 COPIES` | Passed | 29 | 32 | 4,755 | 2,896 | 1,776 | 53 | 71 | 25 | 24 | 0.11 s |
+| `6891c352` | Eight | `record --bulk-rows 40000 --seed 83`, 6 minutes | Passed | 34 | 35 | 5,289 | 3,212 | 2,604 | 70 | 202 | 0 | 58 | 0.33 s |
+| `6891c352` | One, overloaded | `--workers 3 --bulk-rows 40000 --seed 81` | Passed | 30 | 20 | 1,979 | 1,136 | 447 | 9 | 5 | 5 | 16 | 0.995 s |
+| `6891c352` | One, overloaded | `--store folder --seed 82 COPIES` | **Failed** | 33 | 21 | 4,419 | 2,761 | 2,110 | 68 | 165 | 15 | 27 | 0.88 s |
+| `6891c352` | One | The same, as a control | Passed | 48 | 48 | 5,403 | 3,194 | 6,320 | 218 | 304 | 578 | 78 | 0.05 s |
+| `6891c352` | One, overloaded † | The same | Passed | 31 | 29 | 4,481 | 2,927 | 1,647 | 43 | 64 | 8 | 24 | 0.59 s |
 
-The eight machines had two cores each: a MinIO, the clients, three servers and three workers. Faults came one at a time, about 4 s apart, and spared the MinIO and the clients. There were 12 power cuts, 7 of them followed by an
-empty disk, and 19 partitions of 6 to 9 s, from peers, the store or both and 3 of them one-way. The other three faults were the restarts that let the level rise. The judge was given only their times, so it excused nothing.
+† The fix's author made these two runs, beside eight busy loops.
 
-- *Overloaded* means that simulations kept the same cores busy. Their niceness did not help, since Linux shared the cores equally among the sessions of processes. Nodes took up to 46 s to restart, so the MinIO run has few reads.
-- Reads were turned away while settling was behind: 270, 491, 312 and 0 times, in the table's order.
-- No run had a lone kill or freeze of a sequencer with known times, so these runs say nothing of the 3 s. The [failover check](../passing-the-failover-check.md) does.
+The eight machines had two cores each: a MinIO, the clients, three servers and three workers. Faults came one at a time, about 4 s apart, and spared the MinIO and the clients. With seed 85 there were 16 power cuts, 6 of them followed by an
+empty disk and 2 by an old one, 15 partitions and 3 freezes. With seed 83 there were 12 power cuts, 7 with an empty disk, and 19 partitions. Those lasted 6 to 9 s, and cut nodes from peers, the store or both, some of them one-way.
+The other three faults were the restarts that let the level rise. The judge was given only their times, so it excused nothing.
+
+- *Overloaded* means that simulations or busy loops kept the same cores busy. Their niceness did not help, since Linux shared the cores equally among the sessions of processes. Nodes took up to 46 s to restart, so the run with seed 81 has few reads.
+- Reads were turned away while settling was behind: 156, 400, 0, 270, 491, 312, 0 and 246 times, in the table's order.
+- Only the last run had a lone kill or freeze of a sequencer to time. Commits paused for 1.9 s, and one table's lookups for 104 s while its settling was behind. So these runs say little of the 3 s. The [failover check](../passing-the-failover-check.md) does.
 
 ### The failed run
 
@@ -27,37 +34,38 @@ Answers came back 21 s after the last fault, and were right.
 That table's tail had grown for the whole run, and was seen to fall only twice in 300 s. A round is lost with its sequencer or with a worker that it has chosen, a fault began every 9 s on average, and the last round took about 8 s.
 The control had the same seed on free cores, and logged its tasks. There the tail fell 89 times, 1.9 s apart at the median, and never passed 4,269 keys, though faults came faster. Settling's tasks took 14 to 56 ms at the median.
 
-So we put it down to a lack of CPU, though we did not measure that in the failed run. Workers run their tasks at niceness 10, even when settling is behind, so they get least where they share busy cores with servers.
-The [promises](../../docs/promises.md#failures) allow `unavailable` under faults with no calm between them, and the judge is stricter. Neither the judge nor the product was changed, so **this can happen again**.
+Workers ran their tasks at niceness 10 even when settling was behind, so they got least where they shared busy cores with servers. [Such maintenance now has normal priority](../isolation.md#low-priority-starved-settling), and the judge is unchanged.
+Beside busy loops, the old code again let the tail grow, to 31,155 keys, and turned 246 reads away. The new code reached 14,236 and turned none away. Each is one run, and the old code passed the judge that time, so
+the evidence for the fix is those figures and not the verdict. It changes nothing for a worker whose whole process is niced, as under `cluster up`.
 
 ## Each promise
 
-The figures are the judge's checks in the four runs together.
+The figures are the judge's checks in the three runs of the final code.
 
 | Promise | Checked by | Result |
 | --- | --- | --- |
-| A commit has one instant, in real-time order, and a part commits once | 75,995 checks | Kept |
-| All servers show one timeline, with each commit once, at its instant and its time | 82,887 checks | Kept |
-| A scan has every acknowledged commit, whole and once, and no other | 1,979 checks | Kept |
-| A read of the latest instant sees all that was acknowledged before it | 32,781 checks | Kept |
-| A lookup returns exactly the matching live rows of its instant | 11,085 checks | Kept |
-| Lookups at one instant give their rows in one order | 3,100 checks | Kept |
-| An instant is expired past the retention, and not before | 5,974 checks | Kept |
-| An index with no debt answers without scanning | 2,700 checks | Kept |
-| Only a ready index answers, and it never says not_ready | 24,005 checks | Kept |
-| Ready and failed are final, and only an abort fails a sound build | 55,674 checks | Kept |
-| A dropped index or table stays away, unless the network delayed an unguarded creation | 7,335 checks | Kept |
-| A build has its last rate limit, unless the network delayed an unguarded earlier one | 5,757 checks | Kept |
-| An added column is in every later view of its table | 15,302 checks | Kept |
-| A table's feature level never falls, and rises once no node holds it down | 5,800 checks | Kept |
-| A build's progress never goes back | 6,050 checks | Kept |
-| No reply is malformed, a bug, damage, or a groundless refusal | 248,233 checks | Kept |
-| After the faults every commit has an outcome, builds end and all servers answer | 77 checks | **Broken 29 times, in one run** |
-| Locked steps take under a second | Reported, not judged | Kept, by 5 ms on overloaded cores |
+| A commit has one instant, in real-time order, and a part commits once | 61,789 checks | Kept |
+| All servers show one timeline, with each commit once, at its instant and its time | 61,451 checks | Kept |
+| A scan has every acknowledged commit, whole and once, and no other | 1,236 checks | Kept |
+| A read of the latest instant sees all that was acknowledged before it | 20,374 checks | Kept |
+| A lookup returns exactly the matching live rows of its instant | 6,198 checks | Kept |
+| Lookups at one instant give their rows in one order | 1,695 checks | Kept |
+| An instant is expired past the retention, and not before | 3,540 checks | Kept |
+| An index with no debt answers without scanning | 1,390 checks | Kept |
+| Only a ready index answers, and it never says not_ready | 15,596 checks | Kept |
+| Ready and failed are final, and only an abort fails a sound build | 37,999 checks | Kept |
+| A dropped index or table stays away, unless the network delayed an unguarded creation | 5,164 checks | Kept |
+| A build has its last rate limit, unless the network delayed an unguarded earlier one | 4,449 checks | Kept |
+| An added column is in every later view of its table | 10,422 checks | Kept |
+| A table's feature level never falls, and rises once no node holds it down | 3,943 checks | Kept |
+| A build's progress never goes back | 4,674 checks | Kept |
+| No reply is malformed, a bug, damage, or a groundless refusal | 181,909 checks | Kept |
+| After the faults every commit has an outcome, builds end and all servers answer | 36 checks | Kept, but broken 29 times in one run before the fix |
+| Locked steps take under a second | Reported, not judged | Kept, but by only 5 ms in an overloaded run before the fix |
 | Commit p99 rises by less than 20% | `bench rise` | Not reached here; see [ingest](../../docs/performance/ingest.md) |
 | Commits resume within 3 s | The failover check | Not reached here |
 | A release reads what earlier ones stored, and an upgrade needs no stop | `StoredTableTest`, `bin/test-upgrade` | Not reached here |
-| Damage gives an error, imported files stay as they are, and Iceberg clients get right rows or an error | `bin/test`, and 17 black-box cases of the faults of 0.1 | All 17 pass |
+| Damage gives an error, imported files stay as they are, and Iceberg clients get right rows or an error | `bin/test`, and 17 black-box cases of the faults of 0.1 | All 17 pass on the final code |
 | Erasure, tokens, limits and replies that fail half-way | `bin/test` | Not reached here |
 
 ## Other checks
@@ -88,7 +96,7 @@ On MinIO the workers' disk caches held up to 49 blocks each, between restarts wi
 
 ## Changes to existing tests
 
-We read every change since `a7f00472` to the existing test classes, the simulation and the history check. No assertion on an answer became weaker, up to `6891c352`.
+We read every change since `a7f00472` to the existing test classes, the simulation and the history check. No assertion on an answer became weaker, up to `4cefd2c9`.
 
 - `TableReaderTest.workersThatComeDuringAVerificationTakeTheRestOfIt` lets workers come after three looks, not two. A verification now looks once more, to decide whether its passes run side by side.
   The workers come at the same point of the work, and the assertions are the same.
