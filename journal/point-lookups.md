@@ -86,7 +86,7 @@ A scan with a `limit` of up to 1,000 fetches its rows by position, and checks on
 
 The servers' disk caches add up. Each object is kept by one server, chosen by rendezvous hashing, and the others ask that
 one. A keeper answers from its disk or reports a miss at once; the asker then reads just the pages that it needs from
-the store, and the keeper fetches the block in the background once it has [missed it four times](lookups-on-a-huge-table.md). A keeper that is silent for 250 ms is left out until it
+the store, and the keeper fetches the block in the background once it has [missed it four times](runs/lookups-and-builds-0.3.md#cold-key-lookups). A keeper that is silent for 250 ms is left out until it
 answers a probe. The disk is not trusted: checksums stay in memory, and a server starts with an empty cache.
 
 Asking a keeper costs about as much CPU as the rest of a lookup. So a server copies a block that it has asked for eight times within
