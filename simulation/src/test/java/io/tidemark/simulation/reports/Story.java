@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -170,9 +171,15 @@ final class Story {
         client.table();
     }
 
-    /** Commits further rows until every run that the index has now is merged away. */
+    /** Commits further rows until every run that now has rows of the table is merged away. Those of compacted files are left to expire. */
     void merge(String index, IntFunction<Object[]> filler) {
-        Set<Long> before = state().index(index).coverage().runs().keySet();
+        Set<Long> files =
+                state().filesAt(state().instant()).map(file -> file.id()).collect(Collectors.toSet());
+        List<Long> before = state().index(index).coverage().runs().values().stream()
+                .filter(stored -> Arrays.stream(stored.run().fileIds()).anyMatch(files::contains))
+                .map(stored -> stored.id())
+                .toList();
+        assertThat(before).isNotEmpty();
         IntStream.range(before.size(), 8).forEach(i -> write(filler.apply(i)));
         await(
                 "a merge",
