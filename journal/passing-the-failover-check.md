@@ -33,6 +33,9 @@ In those four the servers had an extra thread that logged the stacks of slow loo
 | 4 | All, with one upload store ten times slower | 24 | 2.3 s | 0.72 s | 15 million | **Passed**: 112,803 answers right, none failed |
 | 5 | `6891c352`, with no extra thread, at level 2, on new machines | 24 | 2.2 s | 0.55 s | 12 million | **Passed**: 112,701 answers right, none failed |
 
+The command was `bin/check-history failover --seed 12` with the servers' URLs, `--rows 20000000`, a `--data` for each data store and an `--incoming` for each upload store, on nodes from `bench/scripts/machines.sh`.
+`--slow-upload-store` works only on one machine, so for run 4 its proxy, `slowstore.slowed`, was started by hand in front of one MinIO. Every run predates [normal priority for maintenance that is behind](isolation.md#low-priority-starved-settling).
+
 In run 2 the benchmark's heap grew during the run, by our mistake, so its writers first fell behind and then came at once. The store that stayed at 90% also lost 18% of its time to its host. We infer that it kept getting writes, but did not count its objects.
 
 **No change was timed by itself**, since a run costs 17 core-hours. What the counters show for the same 205 s of runs 1 and 3:
