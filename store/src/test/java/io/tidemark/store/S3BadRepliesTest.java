@@ -35,6 +35,8 @@ class S3BadRepliesTest {
     private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private volatile Headers lastRequest;
     private volatile int headStatus = 200;
+    private volatile boolean tagging = true;
+    private volatile String contentType = "application/xml";
     private HttpServer server;
     private ObjectStore store;
 
@@ -66,7 +68,10 @@ class S3BadRepliesTest {
         exchange.getRequestBody().readAllBytes();
         Headers headers = exchange.getResponseHeaders();
         headers.set("Connection", "close");
-        headers.set("ETag", "\"tag\"");
+        headers.set("Content-Type", contentType);
+        if (tagging) {
+            headers.set("ETag", "\"tag\"");
+        }
         if (exchange.getRequestMethod().equals("HEAD")) {
             headers.set("Content-Length", "4");
             exchange.sendResponseHeaders(headStatus, -1);
@@ -109,7 +114,7 @@ class S3BadRepliesTest {
 
     @Test
     void conditionalPutRetriesAConflict() {
-        script.addAll(List.of(new Reply(409, null, 0, ""), new Reply(412, null, 0, "")));
+        script.addAll(List.of(new Reply(409, null, 0, ""), xml(412, "<Error><Code>PreconditionFailed</Code></Error>")));
         assertThat(store.putIfAbsent("key", new byte[1])).isFalse();
         assertThat(lastRequest.getFirst("If-None-Match")).isEqualTo("*");
     }
@@ -148,6 +153,132 @@ class S3BadRepliesTest {
             upload.write(twoParts, 0, twoParts.length);
             assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", upload::finish);
         }
+    }
+
+    @Test
+    void aCompletionCountsOnlyWithItsResult() {
+        Reply begun = xml(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+        Reply joined = xml(200, "<CompleteMultipartUploadResult><ETag>x-2</ETag></CompleteMultipartUploadResult>");
+        play(begun, EMPTY);
+        assertFails(ErrorCode.UNAVAILABLE, "s3://bucket/key", this::uploadTwoParts);
+
+        play(EMPTY, begun, EMPTY, EMPTY, EMPTY, joined);
+        uploadTwoParts();
+        assertThat(requests).hasSize(6);
+    }
+
+    private void uploadTwoParts() {
+        try (Upload upload = store.upload("key")) {
+            upload.write(new byte[17 << 20], 0, 17 << 20);
+            upload.finish();
+        }
+    }
+
+    @Test
+    void aPutCountsOnlyWithAnETagAndNoPage() {
+        play(xml(200, "Back soon"));
+        assertFails(ErrorCode.UNAVAILABLE, "not the store's own", () -> store.put("key", new byte[1]));
+        play(EMPTY);
+        tagging = false;
+        assertFails(ErrorCode.UNAVAILABLE, "not the store's own", () -> store.putIfAbsent("key", new byte[1]));
+    }
+
+    @Test
+    void aGatewaysStatusSaysNothingOfAnObject() {
+        play(xml(412, "Precondition Failed"));
+        assertFails(ErrorCode.UNAVAILABLE, "412", () -> store.putIfAbsent("key", new byte[1]));
+        play(xml(416, "Range Not Satisfiable"));
+        assertFails(ErrorCode.UNAVAILABLE, "416", () -> store.read(MIDDLE));
+        play(xml(403, "Forbidden"));
+        headStatus = 403;
+        assertFails(ErrorCode.UNAVAILABLE, "403", () -> store.stat("s3://lake/file"));
+        assertThatThrownBy(() -> store.read(MIDDLE)).isNotInstanceOf(DeniedException.class);
+    }
+
+    @Test
+    void anObjectIsAbsentOnlyIfTheStoreSaysSo() {
+        headStatus = 404;
+        play(xml(404, "404 page not found"));
+        assertFails(ErrorCode.UNAVAILABLE, "404", () -> store.stat("key"));
+        play(xml(404, "<Error><Code>NoSuchBucket</Code></Error>"));
+        assertFails(ErrorCode.UNAVAILABLE, "404", () -> store.stat("key"));
+        play(new Reply(206, "bytes 0-0/4", 1, "a"));
+        assertThat(store.stat("key")).contains(new ObjectInfo("key", 4, "tag"));
+        play(xml(404, "<Error><Code>NoSuchKey</Code></Error>"));
+        assertThat(store.stat("key")).isEmpty();
+    }
+
+    @Test
+    void aGatewaysPageIsNoObject() {
+        play(xml(200, "<html>Back soon</html>"));
+        contentType = "text/html";
+        assertFails(ErrorCode.UNAVAILABLE, "web page", () -> store.stat("key"));
+        assertFails(ErrorCode.UNAVAILABLE, "web page", () -> store.get("key"));
+    }
+
+    @Test
+    void aListingEndsOnlyWhereTheStoreSaysSo() {
+        play(
+                page("a/1", "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>"),
+                EMPTY,
+                xml(200, "<html>Back soon</html>"),
+                page("a/2", "<IsTruncated>true</IsTruncated>"),
+                page("other/2", "<IsTruncated>false</IsTruncated>"),
+                page("a/2", "<IsTruncated>false</IsTruncated>"));
+
+        assertThat(store.list("a/", 9)).map(ObjectInfo::location).containsExactly("a/1", "a/2");
+        assertThat(requests).hasSize(6);
+    }
+
+    private static Reply page(String key, String ending) {
+        return xml(
+                200,
+                "<ListBucketResult><Contents><Key>" + key + "</Key><Size>1</Size><ETag>e</ETag></Contents>" + ending
+                        + "</ListBucketResult>");
+    }
+
+    @Test
+    void aDeleteCountsOnlyWithItsResult() {
+        play(EMPTY);
+        assertFails(ErrorCode.UNAVAILABLE, "DeleteResult", () -> store.delete(List.of("key")));
+    }
+
+    @Test
+    void anEmptyReplyHidesNoOldVersions() {
+        play(
+                EMPTY,
+                xml(200, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"),
+                EMPTY,
+                xml(200, """
+                        <ListVersionsResult><IsTruncated>false</IsTruncated>
+                        <DeleteMarker><Key>a/1</Key><VersionId>2</VersionId><IsLatest>true</IsLatest>
+                        <LastModified>2020-01-01T00:00:00Z</LastModified></DeleteMarker>
+                        <Version><Key>a/1</Key><VersionId>1</VersionId></Version></ListVersionsResult>"""));
+        assertThat(store.eraseOldVersions("a/", 0, location -> false))
+                .map(OldVersion::location)
+                .containsExactly("a/1");
+
+        play(xml(403, "<Error><Code>AccessDenied</Code></Error>"), EMPTY);
+        assertFails(ErrorCode.UNAVAILABLE, "deletion", () -> store.eraseOldVersions("a/", 0, location -> false));
+    }
+
+    @Test
+    void aBusyKeyServiceIsRetriedAndIsNoDenial() {
+        Reply busy = xml(400, "<Error><Code>KMS.ThrottlingException</Code></Error>");
+        play(busy, WHOLE);
+        assertThat(store.get("key")).asString().isEqualTo("abcd");
+        play(busy);
+        assertThatThrownBy(() -> store.get("key"))
+                .isNotInstanceOf(DeniedException.class)
+                .matches(S3Errors::mayPass);
+        play(xml(400, "<Error><Code>KMS.DisabledException</Code></Error>"));
+        assertThatThrownBy(() -> store.get("key")).isInstanceOf(DeniedException.class);
+    }
+
+    private void play(Reply... replies) {
+        script.clear();
+        requests.clear();
+        script.addAll(List.of(replies));
     }
 
     private static Reply xml(int status, String body) {

@@ -1,7 +1,10 @@
 package io.tidemark.store.s3;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
@@ -12,14 +15,26 @@ import software.amazon.awssdk.http.Abortable;
  * connections would use up all the attempts of a later request.
  */
 final class DropRefusedConnection implements ExecutionInterceptor {
+    private static final int PRECONDITION_FAILED = 412;
+
     @Override
     public Optional<InputStream> modifyHttpResponseContent(
             Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
-        if (context.httpResponse().statusCode() == S3Store.PRECONDITION_FAILED
-                && context.responseBody().orElse(null) instanceof Abortable body) {
-            body.abort();
-            return Optional.of(InputStream.nullInputStream());
+        InputStream body = context.responseBody().orElse(null);
+        if (context.httpResponse().statusCode() != PRECONDITION_FAILED || !(body instanceof Abortable connection)) {
+            return context.responseBody();
         }
-        return context.responseBody();
+        // Reading past the body's last byte would give the connection back to the pool.
+        int length = context.httpResponse()
+                .firstMatchingHeader("Content-Length")
+                .map(Integer::parseInt)
+                .orElse(Integer.MAX_VALUE);
+        try {
+            return Optional.of(new ByteArrayInputStream(body.readNBytes(length)));
+        } catch (IOException e) {
+            throw RetryableException.create("the reply broke off: " + e.getMessage(), e);
+        } finally {
+            connection.abort();
+        }
     }
 }

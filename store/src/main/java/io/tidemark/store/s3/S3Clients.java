@@ -55,7 +55,10 @@ public final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .putAuthScheme(new ChecksummedPayloadScheme())
                 .overrideConfiguration(configuration -> {
-                    configuration.retryStrategy(retries()).addExecutionInterceptor(new DropRefusedConnection());
+                    configuration
+                            .retryStrategy(retries())
+                            .addExecutionInterceptor(new DropRefusedConnection())
+                            .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });
         return endpoint == null
@@ -70,8 +73,8 @@ public final class S3Clients {
                 .backoffStrategy(BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(1)))
                 .throttlingBackoffStrategy(
                         BackoffStrategy.exponentialDelay(Duration.ofMillis(200), Duration.ofSeconds(4)))
-                .retryOnException(
-                        failure -> failure instanceof S3Exception s3 && s3.statusCode() == CONDITIONAL_REQUEST_CONFLICT)
+                .retryOnException(failure -> failure instanceof S3Exception s3
+                        && (s3.statusCode() == CONDITIONAL_REQUEST_CONFLICT || S3Errors.isKmsBusy(s3)))
                 .build();
     }
 

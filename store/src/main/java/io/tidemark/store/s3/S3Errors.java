@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -14,6 +15,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Turns the SDK's exceptions into ours, once its retries are spent. */
 public final class S3Errors {
+    private static final Set<String> KMS_BUSY = Set.of(
+            "KMS.ThrottlingException",
+            "KMS.LimitExceededException",
+            "KMS.KMSInternalException",
+            "KMS.DependencyTimeoutException",
+            "KMS.KeyUnavailableException");
+
     private S3Errors() {}
 
     /** Even a refusal is {@code unavailable}, because an earlier attempt of the same write may have landed. */
@@ -37,7 +45,8 @@ public final class S3Errors {
                 return reply.isThrottlingException()
                         || reply.statusCode() >= 500
                         || hasTimedOut(reply)
-                        || isOverQuota(reply);
+                        || isOverQuota(reply)
+                        || (reply instanceof S3Exception s3 && isKmsBusy(s3));
             }
             if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
                 return false;
@@ -52,8 +61,16 @@ public final class S3Errors {
         return reply.statusCode() == 408 || (reply instanceof S3Exception s3 && hasCode(s3, "RequestTimeout"));
     }
 
-    private static boolean denies(S3Exception reply) {
-        return !isOverQuota(reply)
+    /** S3 passes these on from KMS with the status 400, and the SDK does not know them under that prefix. */
+    static boolean isKmsBusy(S3Exception reply) {
+        return KMS_BUSY.contains(codeOf(reply));
+    }
+
+    /** A refusal with no code is a gateway's, and says nothing of the object. */
+    static boolean denies(S3Exception reply) {
+        return !codeOf(reply).isEmpty()
+                && !isOverQuota(reply)
+                && !isKmsBusy(reply)
                 && (reply.statusCode() == 401
                         || reply.statusCode() == 403
                         || hasCode(reply, "NoSuchBucket")

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -26,9 +27,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
+    private static final String LOG_FOLDER = "log/";
+    private static final int UNAUTHORIZED = 401;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
-    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Client client;
 
@@ -39,12 +41,14 @@ final class S3Reads {
     byte[] get(S3Address object, String location) {
         return fetch(object, location, null, (reply, body) -> {
             Long length = reply.contentLength();
+            requireNoWebPage(reply, location);
             if (length == null
+                    || reply.eTag() == null
                     || (length == 0
                             && stat(object, location)
-                                    .filter(info -> info.size() > 0)
-                                    .isPresent())) {
-                throw RetryableException.create("the reply has no body, or no length");
+                                    .filter(info -> info.size() == 0)
+                                    .isEmpty())) {
+                throw RetryableException.create("the reply has no body, no length or no ETag");
             }
             byte[] bytes = new byte[Math.toIntExact(length)];
             fill(body, bytes, 0, bytes.length);
@@ -59,7 +63,12 @@ final class S3Reads {
                     slice, etag, stat(object, location).orElseThrow(() -> new MissingObjectException(location)));
             return;
         }
-        ObjectInfo found = fetch(object, location, slice, (reply, body) -> {
+        ReadChecks.requireMatch(slice, etag, fetch(object, location, slice, into(slice, target, targetOffset)));
+    }
+
+    private static ResponseTransformer<GetObjectResponse, ObjectInfo> into(
+            Slice slice, byte[] target, int targetOffset) {
+        return (reply, body) -> {
             Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
             if (!range.matches() || reply.eTag() == null) {
                 throw RetryableException.create("the reply has no range, or no ETag");
@@ -70,34 +79,69 @@ final class S3Reads {
                 throw RetryableException.create("the reply holds another range: " + reply.contentRange());
             }
             fill(body, target, targetOffset, (int) (end - slice.offset()));
-            return info(location, size, reply.eTag());
-        });
-        ReadChecks.requireMatch(slice, etag, found);
+            return info(slice.location(), size, reply.eTag());
+        };
     }
 
     Optional<ObjectInfo> stat(S3Address object, String location) {
         return S3Errors.call("read", object, () -> {
+            // Each read and commit looks for an object of the log that is absent, which only a GET can tell.
+            if (location.startsWith(LOG_FOLDER)) {
+                return statByGet(object, location);
+            }
             try {
-                HeadObjectResponse reply =
-                        client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
-                if (reply.contentLength() == null || reply.eTag() == null) {
-                    throw RetryableException.create("the reply has no length, or no ETag");
-                }
-                return Optional.of(info(location, reply.contentLength(), reply.eTag()));
+                return Optional.of(head(object, location));
             } catch (S3Exception e) {
-                if (e.statusCode() == NOT_FOUND && !S3Errors.hasCode(e, "NoSuchBucket")) {
-                    return Optional.empty();
-                }
-                // A file of the user's is examined when it is offered, and no retry gives permission.
-                if (e.statusCode() == FORBIDDEN && Locations.isUri(location)) {
-                    throw ErrorCode.INVALID.error(
-                            "Cannot read " + location
-                                    + ": access is denied, or it is missing. The nodes need s3:GetObject and s3:ListBucket there.",
-                            e);
+                // The reply to a HEAD has no body, so a gateway's refusal looks like the store's.
+                if (e.statusCode() == NOT_FOUND || e.statusCode() == FORBIDDEN || e.statusCode() == UNAUTHORIZED) {
+                    return statByGet(object, location);
                 }
                 throw e;
             }
         });
+    }
+
+    private ObjectInfo head(S3Address object, String location) {
+        HeadObjectResponse reply =
+                client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
+        requireNoWebPage(reply, location);
+        return info(location, reply.contentLength(), reply.eTag());
+    }
+
+    private Optional<ObjectInfo> statByGet(S3Address object, String location) {
+        Slice firstByte = new Slice(location, 0, 1);
+        try {
+            return Optional.of(client.getObject(
+                    get -> get.bucket(object.bucket()).key(object.key()).range(rangeOf(firstByte)),
+                    into(firstByte, new byte[1], 0)));
+        } catch (S3Exception e) {
+            if (S3Errors.hasCode(e, "NoSuchKey")) {
+                return Optional.empty();
+            }
+            // An empty object has no first byte.
+            if (S3Errors.hasCode(e, "InvalidRange")) {
+                return Optional.of(head(object, location));
+            }
+            // A file of the user's is examined when it is offered, and no retry gives permission.
+            if (e.statusCode() == FORBIDDEN && S3Errors.denies(e) && Locations.isUri(location)) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot read " + location
+                                + ": access is denied, or it is missing. The nodes need s3:GetObject and s3:ListBucket there.",
+                        e);
+            }
+            throw e;
+        }
+    }
+
+    /** A gateway's page may have a length and an ETag. The store's own folders hold no such page. */
+    private static void requireNoWebPage(SdkResponse reply, String location) {
+        if (!Locations.isUri(location) && CheckReplies.isWebPage(reply.sdkHttpResponse())) {
+            throw RetryableException.create("the reply is a web page");
+        }
+    }
+
+    private static String rangeOf(Slice slice) {
+        return "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
     }
 
     static ObjectInfo info(String location, long size, String quotedEtag) {
@@ -109,7 +153,7 @@ final class S3Reads {
             String location,
             @Nullable Slice slice,
             ResponseTransformer<GetObjectResponse, T> consumer) {
-        String range = slice == null ? null : "bytes=" + slice.offset() + "-" + (slice.offset() + slice.length() - 1);
+        String range = slice == null ? null : rangeOf(slice);
         return S3Errors.call("read", object, () -> {
             try {
                 return client.getObject(
@@ -122,7 +166,7 @@ final class S3Reads {
                     throw new DamagedObjectException(
                             location, "it is archived. Restore it, and keep it out of archive storage classes", e);
                 }
-                if (slice != null && e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                if (slice != null && S3Errors.hasCode(e, "InvalidRange")) {
                     throw ReadChecks.tooShort(slice);
                 }
                 throw e;

@@ -30,7 +30,6 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
     private static final int DELETE_ATTEMPTS = 3;
-    static final int PRECONDITION_FAILED = 412;
 
     private final S3Address root;
     private final Optional<String> remoteHost;
@@ -86,7 +85,7 @@ public final class S3Store implements ObjectStore {
                         new Payload(bytes, bytes.length).body());
                 return true;
             } catch (S3Exception e) {
-                if (e.statusCode() == PRECONDITION_FAILED) {
+                if (S3Errors.hasCode(e, "PreconditionFailed")) {
                     return false;
                 }
                 throw e;
