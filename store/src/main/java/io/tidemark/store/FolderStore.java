@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store in a folder of a POSIX file system, which any number of processes may share. It also reads {@code file:}
  * URIs. Whatever a call returns or shows of its own objects survives a power cut; {@link PendingFile} says how.
+ * Once its claim has been read, every call is {@code unavailable} while that is not there.
  */
 public final class FolderStore implements ObjectStore {
     /** The JDK keeps a direct buffer per thread that is as large as that thread's largest transfer. */
@@ -35,6 +36,7 @@ public final class FolderStore implements ObjectStore {
 
     private final Path root;
     private final DurableFolders folders;
+    private final FolderPresence presence;
 
     /** The folder is made by the first write. */
     public FolderStore(Path root) {
@@ -44,17 +46,27 @@ public final class FolderStore implements ObjectStore {
     FolderStore(Path root, DurableFolders.Syncer syncer) {
         this.root = root.toAbsolutePath().normalize();
         this.folders = new DurableFolders(this.root, syncer);
+        this.presence = new FolderPresence(this.root);
     }
 
     @Override
     public byte[] get(String location) {
         ObjectInfo info = stat(location).orElseThrow(() -> new MissingObjectException(location));
-        return read(new Slice(location, 0, info.size()));
+        byte[] bytes = read(new Slice(location, 0, info.size()));
+        presence.noteRead(location, bytes);
+        return bytes;
     }
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         ReadChecks.requireValid(slice, target, targetOffset);
+        presence.during(() -> {
+            readInto(slice, etag, target, targetOffset);
+            return true;
+        });
+    }
+
+    private void readInto(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         String location = slice.location();
         int length = (int) slice.length();
         int done = 0;
@@ -161,11 +173,10 @@ public final class FolderStore implements ObjectStore {
             }
         }
         for (Path folder : changed) {
-            try {
+            call("delete from", folder.toString(), () -> {
                 folders.sync(folder);
-            } catch (IOException e) {
-                throw failure("delete from", folder.toString(), e);
-            }
+                return true;
+            });
         }
     }
 
@@ -204,15 +215,17 @@ public final class FolderStore implements ObjectStore {
         return Locations.isUri(location) ? Locations.pathOf(location) : own(location);
     }
 
-    private static <T> T call(String verb, String location, FileCall<T> call) {
-        try {
-            return call.run();
-        } catch (IOException e) {
-            throw failure(verb, location, e);
-        }
+    private <T> T call(String verb, String location, FileCall<T> call) {
+        return presence.during(() -> {
+            try {
+                return call.run();
+            } catch (IOException e) {
+                throw failure(verb, location, e);
+            }
+        });
     }
 
-    private static TidemarkException failure(String verb, String location, IOException cause) {
+    static TidemarkException failure(String verb, String location, IOException cause) {
         String message = "Cannot " + verb + " " + location + ": " + cause;
         return cause instanceof AccessDeniedException
                 ? new DeniedException(message, cause)

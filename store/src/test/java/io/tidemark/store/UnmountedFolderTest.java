@@ -1,0 +1,109 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An empty folder takes the disk's place, as a mount point does. */
+class UnmountedFolderTest {
+    private static final byte[] BODY = {1, 2, 3};
+
+    @TempDir
+    Path temporary;
+
+    private Path point;
+    private Path disk;
+
+    @BeforeEach
+    void makeMountPoint() throws IOException {
+        point = Files.createDirectory(temporary.resolve("mnt"));
+        disk = temporary.resolve("disk");
+    }
+
+    private void unmount() throws IOException {
+        Files.move(point, disk);
+        Files.createDirectory(point);
+    }
+
+    /** By a copy, so that no inode is what it was. */
+    private void mount() throws IOException {
+        Files.move(point, temporary.resolve("under-the-mount"));
+        try (Stream<Path> paths = Files.walk(disk)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, point.resolve(disk.relativize(path)));
+            }
+        }
+    }
+
+    private static void assertAway(ObjectStore store, String folder) {
+        String key = folder + "a";
+        List<Runnable> calls = List.of(
+                () -> store.get(key),
+                () -> store.read(new Slice(key, 0, 1)),
+                () -> store.stat(key),
+                () -> store.list(folder, 9),
+                () -> store.put(folder + "b", BODY),
+                () -> store.putIfAbsent(key, BODY),
+                () -> store.upload(folder + "b"),
+                () -> store.delete(List.of(key)));
+        calls.forEach(call -> assertFails(ErrorCode.UNAVAILABLE, "Mount its disk", call::run));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "below/store"})
+    void isUnavailableUntilItIsBack(String below) throws IOException {
+        try (ClusterStore store =
+                Stores.open(StoreConfig.of(point.resolve(below).toUri()))) {
+            store.put("log/t/a", BODY);
+
+            unmount();
+            assertAway(store, "log/t/");
+            assertThat(point).isEmptyDirectory();
+
+            mount();
+            assertThat(store.get("log/t/a")).isEqualTo(BODY);
+            assertThat(store.putIfAbsent("log/t/b", BODY)).isTrue();
+        }
+    }
+
+    @Test
+    void furtherStoresAreAwayOneByOne() throws IOException {
+        StoreConfig layout = new StoreConfig(
+                temporary.resolve("main").toUri(),
+                point.resolve("log").toUri(),
+                List.of(),
+                List.of(point.resolve("uploads").toUri()));
+        try (ClusterStore store = Stores.open(layout)) {
+            store.put("tables/t/uploads/a", BODY);
+
+            unmount();
+
+            assertAway(store, "log/t/");
+            assertAway(store, "tables/t/uploads/");
+            assertThat(store.putIfAbsent("tables/t/work/a", BODY)).isTrue();
+            assertThat(point).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aClusterStartedOnTheMountPointIsNotTakenForIt() throws IOException {
+        StoreConfig config = StoreConfig.of(point.toUri());
+        try (ClusterStore store = Stores.open(config)) {
+            unmount();
+            Stores.open(config).close();
+
+            assertAway(store, "log/t/");
+        }
+    }
+}
