@@ -78,7 +78,7 @@ public final class WatchedStore extends ForwardingStore {
     /** A full disk or a refused part shows long before the upload finishes. */
     @Override
     public Upload upload(String location) {
-        Upload upload = notingFailure(() -> super.upload(location));
+        Upload upload = notingFailure(checked(() -> super.upload(location)));
         return new Upload() {
             @Override
             public void write(byte[] bytes, int offset, int length) {
