@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.AbsentStoreException;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.s3.S3Errors;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a step of a node's start while the store is out of reach, overloaded or full. If the store refuses, it fails. */
+/** Repeats a step of a node's start while the store is out of reach, unmounted, overloaded or full. If the store refuses, it fails. */
 public final class StoreWait {
     /** Starts what {@code /health} says meanwhile. */
     public static final String WAITING = "Waiting for the store";
@@ -41,7 +42,7 @@ public final class StoreWait {
                 explain.accept("");
                 return result;
             } catch (TidemarkException e) {
-                if (!S3Errors.mayPass(e) && !FolderStore.isFull(e)) {
+                if (!S3Errors.mayPass(e) && !FolderStore.isFull(e) && !(e instanceof AbsentStoreException)) {
                     throw e;
                 }
                 String reason = WAITING + ". If this goes on, check its address and its free space. " + e.getMessage();
