@@ -108,7 +108,7 @@ public final class Compaction {
             DeleteLog log = state.tail().log();
             List<DataFile> now =
                     ids.stream().map(state::file).filter(Objects::nonNull).toList();
-            if (now.size() < ids.size() || now.stream().anyMatch(file -> log.settledThrough(file) < log.through())) {
+            if (now.size() < ids.size() || !now.stream().allMatch(state.tail()::isLevelWithLog)) {
                 throw ErrorCode.REFUSED.error("An input of the compaction is gone, or no longer settled");
             }
             VectorRef carried = written.data() == null

@@ -33,7 +33,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     /** Groups of files, each to become one. */
     List<List<DataFile>> choose(Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
         List<DataFile> files = state.filesAt(state.instant())
-                .filter(this::settled)
+                .filter(state.tail()::isLevelWithLog)
                 .filter(readable)
                 .toList();
         Set<Long> due = dueForErasure(files);
@@ -97,11 +97,6 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
 
     private boolean movable(DataFile file) {
         return effort == Effort.REQUESTED || !file.imported();
-    }
-
-    private boolean settled(DataFile file) {
-        return state.tail().log().settledThrough(file) >= state.tail().log().through()
-                && state.tail().isPastOwnCommit(file);
     }
 
     private boolean wasteful(DataFile file) {

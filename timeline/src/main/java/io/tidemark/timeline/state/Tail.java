@@ -50,6 +50,17 @@ public record Tail(
         return log.settledThrough(file) >= file.addedAt() || !commits.containsKey(file.addedAt());
     }
 
+    /**
+     * Whether the file has met the same commits as the log's last round, so that a copy can count as settled through that
+     * round. One that has met more would be superseded by their keys, and one that has met fewer would keep dead rows.
+     */
+    public boolean isLevelWithLog(DataFile file) {
+        long settled = log.settledThrough(file);
+        return isPastOwnCommit(file)
+                && between(Math.min(settled, log.through()), Math.max(settled, log.through()))
+                        .isEmpty();
+    }
+
     /** False only if no row of the file is dead by this instant. */
     public boolean mayHaveDeletes(DataFile file, long instant) {
         return file.vector() != null
