@@ -5,7 +5,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Clipper;
 import io.tidemark.format.run.Clipping;
 import io.tidemark.format.run.Cut;
@@ -20,6 +20,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads the directories of some pieces once, and writes one object that has, for each key range, its {@link Clipping}s of them.
@@ -38,7 +40,7 @@ public record ClipPieces(
         List<Integer> ranges,
         Output output,
         @Since(ClipPieces.LEVEL_OF_OWN_MAGIC) boolean ownMagic)
-        implements Task<ClipPieces.Written> {
+        implements WritingTask<ClipPieces.Written> {
     static final int LEVEL_OF_OWN_MAGIC = 2;
 
     private static final Envelope ENVELOPE = new Envelope("TMCG", 1);
@@ -91,6 +93,12 @@ public record ClipPieces(
             upload.finish();
         }
         return written;
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Written written) {
+        return IntStream.range(0, ranges.size())
+                .mapToObj(place -> written.part(place).slice());
     }
 
     @Override

@@ -2,15 +2,17 @@ package io.tidemark.engine.build;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunUse;
+import io.tidemark.store.Slice;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes the entries of some files. */
 public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output)
-        implements Task<Shards> {
+        implements WritingTask<Shards> {
     /** Counts rows when their task starts, so the excess over a build's rows is what it did twice. */
     public static final String BACKFILL_ROWS = "tidemark.backfill.rows";
 
@@ -41,6 +43,11 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
         return new Shards(
                 node.runWriter().index(index, files, use, output.names(node, "run")),
                 use == RunUse.FINAL ? null : node.pieces().url());
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Shards written) {
+        return written.slices();
     }
 
     @Override

@@ -3,15 +3,17 @@ package io.tidemark.engine.build;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Clipping;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RunMerger;
+import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ public record MergeClippings(
         List<ClipPieces.Part> parts,
         Output output,
         @Since(MergeReceipts.FEATURE_LEVEL) @Nullable String receipt)
-        implements Task<Shards> {
+        implements WritingTask<Shards> {
     private static final int PARALLEL_READS = 32;
 
     @Override
@@ -48,6 +50,11 @@ public record MergeClippings(
             MergeReceipts.leave(node, receipt, merged);
         }
         return merged;
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Shards written) {
+        return written.slices();
     }
 
     @Override

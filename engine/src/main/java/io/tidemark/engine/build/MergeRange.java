@@ -2,15 +2,17 @@ package io.tidemark.engine.build;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.RunMerger;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Merges one key range of several runs.
@@ -19,7 +21,7 @@ import java.util.Map;
  */
 public record MergeRange(
         Layout layout, RangeMerge range, List<String> keepers, List<InlineBytes> enclosures, Output output)
-        implements Task<Shards> {
+        implements WritingTask<Shards> {
     @Override
     public Shards run(NodeContext node) {
         Map<String, String> byLocation = new HashMap<>();
@@ -42,6 +44,11 @@ public record MergeRange(
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {
         RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache());
         return new Shards(merger.merge(layout, range, output.names(node, "run")));
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Shards written) {
+        return written.slices();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Job;
 import io.tidemark.format.part.HashPrefix;
 import io.tidemark.format.run.Shard;
+import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A merging task leaves its result in the store too, so the next sequencer finds those that ended after a takeover.
- * A receipt that is missing or damaged costs only that task.
+ * A receipt that is missing or damaged, or whose shards are, costs only that task.
  *
  * <pre>receipt = Envelope("TMRC", 1) of smile(Shards)</pre>
  *
@@ -65,7 +66,11 @@ record MergeReceipts(NodeContext node, Job job, long cutInstant) {
             ByteBuffer body = ENVELOPE.open(node.store().get(location), location);
             byte[] encoded = new byte[body.remaining()];
             body.get(encoded);
-            return Optional.of(Smile.read(encoded, Shards.class).list());
+            Shards merged = Smile.read(encoded, Shards.class);
+            return WholeObjects.firstFlaw(node.store(), node.scheduler(), merged.slices())
+                            .isEmpty()
+                    ? Optional.of(merged.list())
+                    : Optional.empty();
         } catch (TidemarkException unusable) {
             return Optional.empty();
         }

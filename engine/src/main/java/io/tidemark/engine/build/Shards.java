@@ -1,7 +1,9 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.format.run.Shard;
+import io.tidemark.store.Slice;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Shards(List<Shard> list, @Nullable String keeper) {
     public Shards(List<Shard> list) {
         this(list, null);
+    }
+
+    public Stream<Slice> slices() {
+        return list.stream().map(Shard::slice);
     }
 }

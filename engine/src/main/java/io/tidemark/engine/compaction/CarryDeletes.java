@@ -6,7 +6,7 @@ import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
@@ -14,6 +14,7 @@ import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeName("CarryDeaths")
 public record CarryDeletes(
         List<Column> keyColumns, List<DataFile> read, List<DataFile> now, LoggedDeletes log, Output output)
-        implements Task<CarryDeletes.Done> {
+        implements WritingTask<CarryDeletes.Done> {
     record Done(@Nullable VectorRef vector) {}
 
     @Override
@@ -48,6 +49,11 @@ public record CarryDeletes(
         Slice slice = pack.add(vector);
         pack.write(node.store());
         return new Done(log.refer(slice, vector));
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Done done) {
+        return Stream.ofNullable(done.vector()).map(VectorRef::slice);
     }
 
     @Override

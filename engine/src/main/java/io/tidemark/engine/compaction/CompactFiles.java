@@ -4,21 +4,23 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.Shards;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
 public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output)
-        implements Task<Part> {
+        implements WritingTask<Part> {
     private static final int PARALLEL_INDEXES = 3;
 
     @Override
@@ -40,6 +42,13 @@ public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile
             }
         }
         return new Part(written.orElse(null), null, entries);
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Part written) {
+        return Stream.concat(
+                Stream.ofNullable(written.data()).map(file -> new Slice(file.location(), 0, file.size())),
+                written.entries().values().stream().flatMap(List::stream).map(Shard::slice));
     }
 
     @Override

@@ -6,20 +6,22 @@ import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Confirms the logged deletes of some files up to an instant, and writes the vectors that grow by them into one object. */
 @JsonTypeName("FoldDeaths")
 public record FoldDeletes(List<Column> keyColumns, List<DataFile> files, LoggedDeletes log, Output output)
-        implements Task<FoldDeletes.Vectors> {
+        implements WritingTask<FoldDeletes.Vectors> {
     record Vectors(Map<Long, VectorRef> byFile) {}
 
     @Override
@@ -37,6 +39,11 @@ public record FoldDeletes(List<Column> keyColumns, List<DataFile> files, LoggedD
             pack.write(node.store());
         }
         return new Vectors(grown);
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Vectors grown) {
+        return grown.byFile().values().stream().map(VectorRef::slice);
     }
 
     @Override

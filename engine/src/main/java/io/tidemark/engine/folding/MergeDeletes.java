@@ -5,15 +5,17 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.vector.AddressRanges;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeleteLogWriter;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ public record MergeDeletes(
         long to,
         @Nullable FileLimits limits,
         boolean all,
-        Output output) implements Task<MergeDeletes.Done> {
+        Output output) implements WritingTask<MergeDeletes.Done> {
     record Done(List<DeleteLogShard> shards, List<Long> worthFolding) {}
 
     @Override
@@ -49,6 +51,11 @@ public record MergeDeletes(
             merged.add(deletes.key(delete), instant, deletes.digest(delete));
         }
         return new Done(merged.finish(), limits == null ? List.of() : worthFolding(limits, counts));
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Done done) {
+        return done.shards().stream().map(DeleteLogShard::slice);
     }
 
     @Override

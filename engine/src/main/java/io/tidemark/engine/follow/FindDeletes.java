@@ -5,14 +5,17 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Turns a round's delete files into the deletion vectors of some data files.
@@ -28,7 +31,7 @@ public record FindDeletes(
         boolean complete,
         long firstInstant,
         Output output)
-        implements SourceTask<FindDeletes.Found> {
+        implements SourceTask<FindDeletes.Found>, WritingTask<FindDeletes.Found> {
     /**
      * @param vectors by file id, those that changed
      * @param revived the files in which a dead row lives again, or may. A vector cannot say that, so such a file needs a
@@ -63,6 +66,11 @@ public record FindDeletes(
             pack.write(node.store());
         }
         return new Found(vectors, revived);
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Found found) {
+        return found.vectors().values().stream().map(VectorRef::slice);
     }
 
     @Override

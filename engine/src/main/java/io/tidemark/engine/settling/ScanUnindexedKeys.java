@@ -5,7 +5,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyDigest;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Stands in for the record-key index where it does not cover some files: reads their keys, and divides by hash those
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
 @JsonTypeName("SiftFiles")
 public record ScanUnindexedKeys(
         List<Column> keyColumns, List<DataFile> files, ShuffledRows writes, long keys, int ranges, Output output)
-        implements Task<ShuffledRows> {
+        implements WritingTask<ShuffledRows> {
     private static final int PARALLEL_READS = 8;
     private static final int MOST_ROWS_HELD = 1 << 19;
 
@@ -43,6 +44,11 @@ public record ScanUnindexedKeys(
                     node.scheduler().map(files, PARALLEL_READS, file -> sift(node, file, filter, found));
                     return found.finish();
                 });
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(ShuffledRows found) {
+        return found.slices();
     }
 
     @Override

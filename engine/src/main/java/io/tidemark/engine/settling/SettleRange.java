@@ -6,7 +6,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.key.KeyDigest;
@@ -16,6 +16,7 @@ import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettleRange(
         WriteWindow window, HashRange kept, List<Slice> writes, List<Slice> sifted, List<ProbedRun> runs, Output output)
-        implements Task<SettleRange.Done> {
+        implements WritingTask<SettleRange.Done> {
     private static final int PARALLEL_READS = 16;
 
     /**
@@ -68,6 +69,11 @@ public record SettleRange(
             new IndexSearch(node, window, kept, sorted).find(runs, files, deletes);
         }
         return new Done(deletes.finish(), false);
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Done done) {
+        return done.deletes().stream().map(DeleteLogShard::slice);
     }
 
     @Override

@@ -6,7 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
@@ -14,17 +14,19 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeleteLogWriter;
+import io.tidemark.store.Slice;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The first step of a round: reads some of its commits' keys, once for all workers, and divides them by hash. Of a key's writes
  * in one part only the last goes on, so a hot key cannot overfill its range.
  */
 @JsonTypeName("DealKeys")
-public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) implements Task<ShuffleKeys.Done> {
+public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) implements WritingTask<ShuffleKeys.Done> {
     private static final int PARALLEL_READS = 32;
 
     /** Some keys of the window's part with this number. */
@@ -60,6 +62,11 @@ public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) im
         return new Done(
                 ShuffledRows.write(lasts, ranges, node, output),
                 node.scheduler().await(logged));
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Done done) {
+        return Stream.concat(done.writes().slices(), done.deletes().stream().map(DeleteLogShard::slice));
     }
 
     @Override

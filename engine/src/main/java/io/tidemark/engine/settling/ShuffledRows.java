@@ -56,6 +56,10 @@ record ShuffledRows(List<List<Slice>> objects) {
                 .toList();
     }
 
+    Stream<Slice> slices() {
+        return objects.stream().flatMap(List::stream);
+    }
+
     /** In the order of the objects. */
     List<Slice> range(int number) {
         return objects.stream()
