@@ -149,6 +149,13 @@ public final class TaskBoard {
         }
     }
 
+    /** The task that a report is about, or null if nobody waits for its result. */
+    public synchronized @Nullable Task<?> taskOf(Message.Report report) {
+        WorkerState seat = seats.get(report.worker());
+        WorkerState.Lease lease = seat == null ? null : seat.leases.get(report.task());
+        return lease == null || lease.ticket().result.isDone() ? null : lease.ticket().task;
+    }
+
     public void report(Message.Report report) {
         Ticket ticket;
         Result result = report.result();
