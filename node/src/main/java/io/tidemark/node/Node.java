@@ -25,10 +25,10 @@ import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.KnownFolder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreProbe;
-import io.tidemark.store.Stores;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.DelayedStore;
@@ -110,7 +110,8 @@ public final class Node implements AutoCloseable {
         CompletableFuture<Settings> parsing = scheduler.fork(options::settings);
         CompletableFuture<HttpTransport> connecting = scheduler.fork(() -> new HttpTransport(security));
         stops.push(() -> connecting.thenAccept(HttpTransport::close));
-        CompletableFuture<ClusterStore> opening = scheduler.fork(() -> Stores.open(options.storeConfig()));
+        CompletableFuture<ClusterStore> opening =
+                scheduler.fork(() -> KnownFolder.open(options.storeConfig(), options.dir));
         stops.push(() -> opening.thenAccept(ClusterStore::close));
         NodeMetrics metrics = new NodeMetrics();
         stops.push(metrics::close);
@@ -131,7 +132,7 @@ public final class Node implements AutoCloseable {
 
         StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
         ClusterStore cluster = storeWait.retrying(() -> scheduler.await(opening), () -> {
-            ClusterStore opened = Stores.open(options.storeConfig());
+            ClusterStore opened = KnownFolder.open(options.storeConfig(), options.dir);
             stops.push(opened::close);
             return opened;
         });

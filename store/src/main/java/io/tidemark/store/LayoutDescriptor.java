@@ -56,13 +56,16 @@ final class LayoutDescriptor {
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
         ObjectStore main = stores.apply(wanted.main());
         if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).isEmpty()) {
+            if (wanted.mustExist()) {
+                throw new AbsentStoreException(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
+            }
             requireDistinct(wanted);
             main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }
         StoreConfig recorded = decode(wanted.main(), main);
-        if (!wanted.equals(StoreConfig.of(wanted.main())) && !wanted.equals(recorded)) {
+        if (wanted.addresses().size() > 1 && !wanted.existing().equals(recorded.existing())) {
             throw ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + describe(wanted)
                     + ": it was set up with " + describe(recorded) + ". Give only the main store's address.");
         }
@@ -98,7 +101,7 @@ final class LayoutDescriptor {
     private static void checkClaims(
             StoreConfig config, Function<URI, ObjectStore> stores, boolean claim, Predicate<URI> included) {
         String mainClaim =
-                load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> unclaimed(config.main()));
+                load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> emptied(config.main()));
         if (!mainClaim.endsWith(" main")) {
             throw ErrorCode.INVALID.error(
                     "Cannot open " + config.main()
@@ -125,6 +128,14 @@ final class LayoutDescriptor {
     }
 
     private static TidemarkException unclaimed(URI address) {
+        // A folder cannot tell that it was emptied from a disk that is not mounted.
+        if (Locations.isFileUri(address.toString())) {
+            return new AbsentStoreException(address.toString(), "its " + CLAIM + " is missing");
+        }
+        return emptied(address);
+    }
+
+    private static TidemarkException emptied(URI address) {
         return new DamagedObjectException(
                 CLAIM + " in " + address,
                 "it is missing, so this store was emptied or is not the one the cluster uses");

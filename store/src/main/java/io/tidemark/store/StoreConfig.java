@@ -19,17 +19,23 @@ import org.jspecify.annotations.Nullable;
  * @param log holds the logs, the catalog and the list of nodes in place of {@code main}
  * @param data further stores, which share the tables' objects with {@code main}
  * @param uploads if there are any, they alone share what writers upload, so that builds do not slow their puts
+ * @param mustExist whether the cluster is known to be set up, so that an empty place is a store that is away
  */
 public record StoreConfig(
         URI main,
         @Nullable URI log,
         List<URI> data,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mustExist) {
     public StoreConfig {
         main = address(main);
         log = log == null ? null : address(log);
         data = inOneSpelling(data);
         uploads = inOneSpelling(uploads);
+    }
+
+    public StoreConfig(URI main, @Nullable URI log, List<URI> data, List<URI> uploads) {
+        this(main, log, data, uploads, false);
     }
 
     public StoreConfig(URI main, @Nullable URI log, List<URI> data) {
@@ -39,6 +45,11 @@ public record StoreConfig(
     /** Starts a cluster on one store, or joins whatever layout that store records. */
     public static StoreConfig of(URI main) {
         return new StoreConfig(main, null, List.of());
+    }
+
+    /** The same layout, for one who only joins and must never start a cluster. */
+    public StoreConfig existing() {
+        return new StoreConfig(main, log, data, uploads, true);
     }
 
     /** Parses what a user typed: a URI, or a path that may be relative. */

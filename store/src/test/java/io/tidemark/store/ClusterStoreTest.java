@@ -146,7 +146,7 @@ class ClusterStoreTest extends StoreContract {
     @Test
     void refusesAStoreThatWasEmptied() throws IOException {
         Files.move(folder.resolve("log"), folder.resolve("unmounted"));
-        assertFails(ErrorCode.DAMAGED, "emptied", () -> Stores.open(config));
+        assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> Stores.open(config));
     }
 
     @Test
