@@ -13,6 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,52 +29,78 @@ final class TokenFile<T> implements Supplier<List<T>> {
     private final Function<String, T> parser;
     private final LongSupplier nanoTime;
     private final ReentrantLock reading = new ReentrantLock();
-    private volatile List<T> entries = List.of();
-    private volatile long readNanos;
-    private List<String> problems = List.of();
+    private volatile Reading<T> latest;
+
+    /** @param entries null if the file is there but could not be read */
+    private record Reading<T>(@Nullable List<T> entries, List<String> problems, long startNanos) {}
 
     /** @param parser throws {@link IllegalArgumentException} with a reason that does not quote the line */
     TokenFile(Path file, Function<String, T> parser, LongSupplier nanoTime) {
         this.file = file;
         this.parser = parser;
         this.nanoTime = nanoTime;
-        read();
-        if (!problems.isEmpty()) {
-            throw ErrorCode.INVALID.error(problems.getFirst());
+        this.latest = read();
+        if (!latest.problems().isEmpty()) {
+            throw ErrorCode.INVALID.error(latest.problems().getFirst());
         }
     }
 
+    /** Throws {@code unavailable} while the file cannot be read, since any of its tokens may have been revoked. */
     @Override
     public List<T> get() {
-        if (nanoTime.getAsLong() - readNanos >= FRESH_FOR.toNanos() && reading.tryLock()) {
-            try {
-                List<T> before = entries;
-                List<String> known = problems;
-                read();
-                if (!entries.equals(before)) {
-                    LOG.info("{} has changed, and now holds {} tokens", file, entries.size());
-                }
-                problems.stream()
-                        .filter(problem -> !known.contains(problem))
-                        .forEach(problem -> LOG.warn("{}", problem));
-            } finally {
-                reading.unlock();
-            }
+        long askedNanos = nanoTime.getAsLong();
+        Reading<T> known = latest;
+        List<T> entries = (isFresh(known, askedNanos) ? known : refresh(askedNanos)).entries();
+        if (entries == null) {
+            throw ErrorCode.UNAVAILABLE.error("This node cannot read its tokens. Its log says why.");
         }
         return entries;
     }
 
-    private void read() {
-        List<String> found = new ArrayList<>();
+    /** A file that is rewritten in place is empty for a moment, which must not lock everyone out for a second. */
+    private static boolean isFresh(Reading<?> known, long askedNanos) {
+        return known.entries() != null
+                && !known.entries().isEmpty()
+                && askedNanos - known.startNanos() < FRESH_FOR.toNanos();
+    }
+
+    private Reading<T> refresh(long askedNanos) {
+        reading.lock();
         try {
-            entries = parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), found);
-        } catch (IOException e) {
-            found.add("Cannot read the token file: " + e);
-            // Deleting the file revokes its tokens. A passing fault of the disk should not.
-            entries = e instanceof NoSuchFileException ? List.of() : entries;
+            Reading<T> before = latest;
+            if (isFresh(before, askedNanos)) {
+                return before;
+            }
+            Reading<T> now = read();
+            if (now.entries() != null && !now.entries().equals(before.entries())) {
+                LOG.info(
+                        "{} has changed, and now holds {} tokens",
+                        file,
+                        now.entries().size());
+            }
+            now.problems().stream()
+                    .filter(problem -> !before.problems().contains(problem))
+                    .forEach(problem -> LOG.warn("{}", problem));
+            latest = now;
+            return now;
+        } finally {
+            reading.unlock();
         }
-        problems = found;
-        readNanos = nanoTime.getAsLong();
+    }
+
+    private Reading<T> read() {
+        long startNanos = nanoTime.getAsLong();
+        try {
+            List<String> problems = new ArrayList<>();
+            List<T> entries = parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), problems);
+            return new Reading<>(entries, problems, startNanos);
+        } catch (IOException e) {
+            // Deleting the file revokes its tokens.
+            return new Reading<>(
+                    e instanceof NoSuchFileException ? List.of() : null,
+                    List.of("Cannot read the token file: " + e),
+                    startNanos);
+        }
     }
 
     private List<T> parse(String text, List<String> found) {

@@ -12,15 +12,14 @@ import java.util.function.Supplier;
 public final class Tokens {
     private final Supplier<List<String>> cluster;
     private final Supplier<List<Grant>> users;
-    private volatile List<String> lastOfCluster;
+    private volatile String own;
 
     private Tokens(Supplier<List<String>> cluster, Supplier<List<Grant>> users) {
         this.cluster = cluster;
         this.users = users;
-        this.lastOfCluster = cluster.get();
-        if (lastOfCluster.isEmpty()) {
-            throw ErrorCode.INVALID.error("Invalid token: the token file is empty");
-        }
+        this.own = cluster.get().stream()
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.INVALID.error("Invalid token: the token file is empty"));
     }
 
     public static Tokens of(String clusterToken) {
@@ -40,29 +39,21 @@ public final class Tokens {
         return new Tokens(cluster, new TokenFile<>(accessFile, Grant::parse, nanoTime));
     }
 
-    /** What this node sends. */
+    /** What this node sends. While its file is empty that is the last one it saw, which other nodes may still accept. */
     public String own() {
-        return ofCluster().getFirst();
+        cluster.get().stream().findFirst().ifPresent(first -> own = first);
+        return own;
     }
 
     /** A token that is listed twice gets the lesser access. */
     public Optional<Principal> identify(String token) {
         String digest = Grant.digestOf(token);
-        if (ofCluster().stream().map(Grant::digestOf).anyMatch(digest::equals)) {
+        if (cluster.get().stream().map(Grant::digestOf).anyMatch(digest::equals)) {
             return Optional.of(Principal.CLUSTER);
         }
         return users.get().stream()
                 .filter(grant -> grant.digest().equals(digest))
                 .map(Grant::principal)
                 .min(Comparator.comparing(Principal::access));
-    }
-
-    /** A file that is being rewritten is empty for a moment, and nodes with no token could not reach each other. */
-    private List<String> ofCluster() {
-        List<String> now = cluster.get();
-        if (!now.isEmpty()) {
-            lastOfCluster = now;
-        }
-        return lastOfCluster;
     }
 }
