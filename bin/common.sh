@@ -4,8 +4,9 @@
 root=$(cd "${BASH_SOURCE[0]%/*}/.." && pwd)
 tools=$root/.tools
 
-# Java decodes arguments and file names by the locale, and the default one knows only ASCII.
-case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+# Java decodes arguments and file names by the locale. The default one knows only ASCII, and stands in for a locale of
+# which any part is not installed. Then `locale` complains.
+case $(locale charmap 2>&1) in ANSI_X3.4-1968 | US-ASCII | ASCII | *:*) export LC_ALL=C.UTF-8 ;; esac
 
 fail() {
   echo "$*" >&2
@@ -55,6 +56,14 @@ use_java() {
 
 use_java_at() {
   [[ -x $1/bin/$2 && -r $1/release && $(<"$1/release") == *'JAVA_VERSION="25'[.\"]* ]] && export JAVA_HOME=$1
+}
+
+# Sets PYICEBERG_PYTHON to a Python that has the stock readers and writers that the tests use.
+use_python() {
+  [[ ${PYICEBERG_PYTHON:-} ]] && return
+  provide python "python=3.13 pyiceberg=0.11.1 pyarrow polars fastparquet python-duckdb sqlalchemy boto3 s3fs zstandard" \
+    "Set PYICEBERG_PYTHON to a Python that has these packages"
+  export PYICEBERG_PYTHON=$tools/python/bin/python
 }
 
 listed_programs() {

@@ -9,6 +9,7 @@ import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -18,6 +19,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** Turns a failure into a message on standard error, and an exit status. */
 record Failures(Terminal terminal, boolean json)
         implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
+    Failures(Terminal terminal, String[] arguments) {
+        this(terminal, List.of(arguments).contains("--json"));
+    }
+
     @Override
     public int handleParseException(ParameterException failure, String[] arguments) {
         CommandLine command = failure.getCommandLine();
@@ -49,7 +54,7 @@ record Failures(Terminal terminal, boolean json)
                 : report(ErrorCode.INTERNAL, "Cannot read or write: " + cause.getMessage());
     }
 
-    private int report(ErrorCode code, String message) {
+    int report(ErrorCode code, String message) {
         terminal.err()
                 .println(
                         json

@@ -18,6 +18,7 @@ import io.tidemark.cli.table.UnerasedCommand;
 import io.tidemark.cli.write.DeleteCommand;
 import io.tidemark.cli.write.ImportCommand;
 import io.tidemark.cli.write.WriteCommand;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.node.NodeCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -63,12 +64,15 @@ public final class Main implements Terminal.Owner {
     }
 
     public static void main(String[] arguments) {
-        System.exit(run(Terminal.system(), arguments));
+        Terminal terminal = Terminal.system();
+        System.exit(ArgumentBytes.whyGarbled(arguments)
+                .map(reason -> new Failures(terminal, arguments).report(ErrorCode.INVALID, reason))
+                .orElseGet(() -> run(terminal, arguments)));
     }
 
     /** Returns the exit status. */
     public static int run(Terminal terminal, String... arguments) {
-        Failures failures = new Failures(terminal, List.of(arguments).contains("--json"));
+        Failures failures = new Failures(terminal, arguments);
         CommandLine root = new CommandLine(new Main(terminal));
         commandsFor(arguments).forEach(root::addSubcommand);
         root.setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))

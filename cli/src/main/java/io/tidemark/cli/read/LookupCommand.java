@@ -1,12 +1,14 @@
 package io.tidemark.cli.read;
 
 import io.tidemark.cli.common.FileFormat;
+import io.tidemark.cli.common.Terminal;
 import io.tidemark.client.Count;
 import io.tidemark.client.Index;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,16 +58,24 @@ public final class LookupCommand extends ReadingCommand {
         Match match = condition.match(values, terminal(), index);
         Read read = lookupRead();
         if (count) {
-            Count counted = index.count(match, read);
-            report(counted, () -> {
-                terminal().println(Long.toString(counted.count()));
-                RowPrinter.explain(
-                        Objects.requireNonNullElse(counted.explain(), List.of()),
-                        counted.stats(),
-                        terminal().err());
-            });
+            print(index.count(match, read));
         } else {
             print(() -> index.lookup(match, read), type -> index.download(match, read, type));
+        }
+    }
+
+    private void print(Count counted) throws IOException {
+        try (Destination destination = destination()) {
+            Terminal.println(
+                    destination.stream(),
+                    json() ? Json.MAPPER.writeValueAsString(counted) : Long.toString(counted.count()));
+            destination.finish();
+        }
+        if (!json()) {
+            RowPrinter.explain(
+                    Objects.requireNonNullElse(counted.explain(), List.of()),
+                    counted.stats(),
+                    terminal().err());
         }
     }
 

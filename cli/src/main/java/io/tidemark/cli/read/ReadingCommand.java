@@ -85,7 +85,7 @@ abstract class ReadingCommand extends TableBoundCommand {
     /** Files come ready-made from the server; the rest is made here from rows. */
     final void print(Supplier<Rows> rows, Function<String, Download> download) throws IOException {
         FileFormat chosen = chosenFormat();
-        try (Destination destination = new Destination(terminal(), output)) {
+        try (Destination destination = destination()) {
             if (chosen == null || chosen == FileFormat.JSONL) {
                 try (Rows answer = rows.get()) {
                     RowPrinter.print(
@@ -102,6 +102,10 @@ abstract class ReadingCommand extends TableBoundCommand {
             }
             destination.finish();
         }
+    }
+
+    final Destination destination() {
+        return Destination.open(terminal(), output);
     }
 
     final @Nullable FileFormat chosenFormat() {
