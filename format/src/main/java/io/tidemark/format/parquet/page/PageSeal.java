@@ -10,10 +10,11 @@ import org.apache.parquet.format.Util;
 
 /**
  * Closes the gaps in Parquet's page checksum, which covers neither the page's header nor its place. Tidemark ends each
- * header with Thrift field 32767, which the format keeps for extensions and other readers skip.
+ * header with a Thrift double whose id is 15 above the last field's, which other readers skip. Some cannot skip bytes
+ * that are not UTF-8, or an id in the long form. Releases up to 0.3.0 wrote {@code 08 FE FF 03 04} before the seal.
  *
  * <pre>
- * header     = standard-fields 08 FE FF 03 04 seal:u32le 00
+ * header     = standard-fields F7 00 00 00 00 seal:u32le 00
  * seal       = crc32c(standard-fields chunk-seal:u32le file-offset:u64le first-row:u64le)
  * chunk-seal = a hash of the checksums of the chunk's pages, kept in the footer
  * </pre>
@@ -21,7 +22,7 @@ import org.apache.parquet.format.Util;
  * So the footer's checksum vouches for each page, and a damaged offset index cannot pass one page off as another.
  */
 public final class PageSeal {
-    private static final byte[] FIELD = {0x08, (byte) 0xFE, (byte) 0xFF, 0x03, Integer.BYTES};
+    private static final byte[] FIELD = {(byte) 0xF7, 0, 0, 0, 0};
     private static final int ENDING_BYTES = FIELD.length + Integer.BYTES + 1;
 
     private PageSeal() {}

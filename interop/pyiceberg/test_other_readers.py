@@ -1,0 +1,19 @@
+import io
+
+import fastparquet
+import polars
+import requests
+from cluster import SERVERS, TableTest
+
+
+class OtherReadersTest(TableTest):
+    """These two have Parquet readers of their own, which skip unknown fields of a page's header in their own ways."""
+
+    def test_polars_and_fastparquet_read_what_the_server_writes(self) -> None:
+        self.create([], id="long", town="string")
+        rows = [{"id": number, "town": f"town {number % 7}"} for number in range(50_000)]
+        self.write(rows)
+        reply = requests.get(f"{SERVERS[0]}{self.path}/rows", headers={"Accept": "application/vnd.apache.parquet"})
+        self.assertEqual(polars.read_parquet(reply.content).to_dicts(), rows)
+        self.assertEqual(fastparquet.ParquetFile(io.BytesIO(reply.content)).to_pandas().to_dict("records"), rows)
+        self.assertEqual(self.load().to_polars().collect().to_dicts(), rows)
