@@ -106,6 +106,82 @@ class StatusPageTest {
 
             cluster.stopAll();
             expect("problem", "Cannot refresh");
+            expect("nodes", "not known");
+            assertThat(text("nodes")).doesNotContain("up");
+        }
+    }
+
+    @Test
+    void anAnswerGoesWithItsIndexAndItsTable(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Api server = cluster.start("both");
+            Api table = parcels(server, "old");
+            browser.get(server.url());
+            expect("lookup-index", "by_from", "by_to");
+            browser.findElement(By.cssSelector("option[value=by_from]")).click();
+            find("A");
+            expect("answer", "In by_from, origin equals “A”", "old-1");
+            browser.findElement(By.cssSelector("option[value=by_to]")).click();
+            expectNoAnswer();
+            find("A");
+            expect("answer", "In by_to, dest equals “A”", "old-2");
+            browser.findElement(By.cssSelector("#lookup-values input")).sendKeys("B");
+            expectNoAnswer();
+
+            find("A");
+            expect("answer", "old-2");
+            table.delete("/indexes/by_to").ok();
+            expectNoAnswer();
+            find("A");
+            expect("answer", "old-1");
+
+            browser.executeScript("""
+                    const [real, held] = [fetch, new Promise((resolve) => (window.release = resolve))];
+                    window.fetch = async (path, options) => (path === "v1/nodes" && (await held), real(path, options));
+                    """);
+            expect("problem", "has not answered");
+            table.delete("").ok();
+            parcels(server, "new");
+            press("Download Parquet");
+            expect("answer", "Nothing was saved");
+            find("A");
+            expect("answer", "dropped in the meantime");
+            browser.executeScript("release()");
+            expectNoAnswer();
+            assertThat(downloads.toFile().list()).noneMatch(name -> name.endsWith(".parquet"));
+        }
+    }
+
+    private static Api parcels(Api server, String age) {
+        Api table = server.createTable("parcels", "", "id string", "origin string", "dest string");
+        table.write("id,origin,dest\n%s-1,A,B\n%s-2,B,A\n".formatted(age, age));
+        table.buildIndex("by_from", "origin");
+        table.buildIndex("by_to", "dest");
+        return table;
+    }
+
+    @Test
+    void saysWhatAnEmptyBoxMeantAndShowsValuesAsStored(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Api server = cluster.start("both");
+            Api table = server.createTable("homes", "", "street string", "flat string", "m map<int,long>", "d double");
+            table.write("street,flat,m,d\n" + "Elm,\"\",\"{\"\"2\"\":9007199254740993,\"\"1\"\":1}\",-0.0\n"
+                    + "Elm,\" \",,1.0\n");
+            table.buildIndex("by_home", "street", "flat");
+            browser.get(server.url());
+            expect("lookup-index", "by_home");
+            find("Elm");
+            expect(
+                    "answer",
+                    "flat is anything",
+                    "2 rows",
+                    "“”",
+                    "“ ”",
+                    "{\"2\":9007199254740993,\"1\":1}",
+                    "-0.0",
+                    "1.0");
+            press("Find where flat is empty text");
+            expect("answer", "flat equals “”", "1 row");
         }
     }
 
@@ -125,6 +201,11 @@ class StatusPageTest {
             type(By.id("token"), "“right” ");
             expect("tables", "private_table");
             assertThat(browser.getCurrentUrl()).doesNotContain("right");
+
+            expect("no-worker", "No worker");
+            browser.executeScript("sessionStorage.setItem('tidemark-token', 'revoked')");
+            expect("sign-in", "token");
+            assertThat(browser.findElement(By.tagName("body")).getText()).doesNotContain("worker", "private_table");
         }
     }
 
@@ -211,6 +292,11 @@ class StatusPageTest {
             expect("empty", "no tables");
             String sorting = "{rows_done: 600, rows_merged: 0, max_rows_per_second: 10}";
             assertThat(draw(sorting)).contains("600 of 6,600 rows sorted", "about 11 min left, at 10 rows a second");
+            assertThat(draw("{rows_done: 600, rows_merged: 0, max_rows_per_second: 2}"))
+                    .contains("about 53 min left, at 2 rows a second", "limited to 2 rows a second");
+            assertThat(Double.parseDouble(
+                            browser.findElement(By.tagName("progress")).getDomAttribute("value")))
+                    .isEqualTo(600.0 / 6600);
             assertThat(draw("{rows_done: 6600, rows_merged: 0}")).contains("0 of 6,600 rows merged", "about 20 s left");
             assertThat(Double.parseDouble(
                             browser.findElement(By.tagName("progress")).getDomAttribute("value")))
@@ -245,6 +331,14 @@ class StatusPageTest {
     private static void type(By input, String text) {
         browser.findElement(input).clear();
         browser.findElement(input).sendKeys(text, Keys.ENTER);
+    }
+
+    private static String text(String id) {
+        return browser.findElement(By.id(id)).getText();
+    }
+
+    private static void expectNoAnswer() {
+        Api.eventually().until(() -> text("answer").isEmpty());
     }
 
     private static void expect(String id, String... texts) {

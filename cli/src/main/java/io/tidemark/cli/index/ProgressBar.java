@@ -76,8 +76,10 @@ final class ProgressBar {
         if (rows <= 0 || left <= 0) {
             return "";
         }
-        double rate =
+        double seen =
                 rows * 1e9 / (samples.getLast().nanos() - samples.getFirst().nanos());
+        // The samples may be from before the limit.
+        double rate = status.maxRowsPerSecond() == null ? seen : Math.min(seen, status.maxRowsPerSecond());
         return ", " + Words.number(Math.round(rate)) + " rows/s, "
                 + Durations.text(Duration.ofSeconds((long) Math.ceil(left / rate))) + " left";
     }

@@ -17,16 +17,17 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ProgressBarTest {
+    private final ByteArrayOutputStream err = new ByteArrayOutputStream();
+    private final ProgressBar bar = new ProgressBar(new Terminal(
+            InputStream.nullInputStream(),
+            OutputStream.nullOutputStream(),
+            new PrintStream(err),
+            Map.of(),
+            Path.of(""),
+            false));
+
     @Test
     void showsPhasePaceAndTimeLeft() {
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        ProgressBar bar = new ProgressBar(new Terminal(
-                InputStream.nullInputStream(),
-                OutputStream.nullOutputStream(),
-                new PrintStream(err),
-                Map.of(),
-                Path.of(""),
-                false));
         bar.show(building(0), 0);
         bar.show(building(50_000), Duration.ofSeconds(1).toNanos());
         bar.show(building(250_000), Duration.ofSeconds(25).toNanos());
@@ -37,12 +38,24 @@ class ProgressBarTest {
                         "[#####...............]  25% backfill, 10,000 rows/s, 1m 15s left");
     }
 
+    @Test
+    void aNewLimitShowsAtOnce() {
+        bar.show(building(0), 0);
+        bar.show(building(250_000, 1000L), Duration.ofSeconds(25).toNanos());
+
+        assertThat(err.toString(StandardCharsets.UTF_8)).contains("1,000 rows/s, 12m 30s left");
+    }
+
     private static IndexStatus building(long rowsDone) {
+        return building(rowsDone, null);
+    }
+
+    private static IndexStatus building(long rowsDone, Long limit) {
         return new IndexStatus(
                 "i",
                 List.of("a"),
                 Layout.SORTED,
-                null,
+                limit,
                 IndexStatus.State.BUILDING,
                 null,
                 "backfill",

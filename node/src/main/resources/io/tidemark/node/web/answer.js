@@ -1,10 +1,14 @@
 // @ts-check
 // One lookup's answer: its pages, its total and its download, all at the instant of the first page.
-import { call, fetchFile, unwrapped } from "./api.js";
+import { call, fetchFile, fetchPage, tablePath, unwrapped } from "./api.js";
 import { button, count, element, grid, note, plural, problem } from "./view.js";
 
-/** @typedef {{path: string, kind: string, values: string[], fileName: string}} Question */
-/** @typedef {{instant: number, columns: {name: string}[], rows: Record<string, unknown>[], next?: string}} Page */
+/**
+ * @typedef {{name: string, plan_instant: number, columns: string[], layout: string}} Choice
+ * @typedef {{table: {name: string, id: string}, index: Choice, kind: string, values: string[]}} Question
+ * @typedef {Record<string, string | null | {json: string}>} Row
+ * @typedef {{instant: number, columns: {name: string}[], rows: Row[], next?: string}} Page
+ */
 
 const PAGE_ROWS = 100;
 const DOWNLOADS = [
@@ -14,20 +18,42 @@ const DOWNLOADS = [
 const BLOB_LIFETIME_MS = 60_000;
 
 /**
- * @param {unknown} value
+ * A name may have passed to another table or index since the page last looked, but it never passes back.
+ * @template T
+ * @param {Question} question
+ * @param {object} options
+ * @param {(path: string, body: object) => Promise<T>} fetchReply
+ * @returns {Promise<T>}
+ */
+async function lookUp({ table, index, kind, values }, options, fetchReply) {
+  const path = tablePath(table.name);
+  const reply = await fetchReply(`${path}/indexes/${encodeURIComponent(index.name)}/lookup`, { [kind]: values, ...options });
+  /** @type {{id: string, indexes: Choice[]}} */
+  const now = await call(path);
+  if (now.id !== table.id || !now.indexes.some((each) => each.plan_instant === index.plan_instant)) {
+    throw new Error("The table or its index was dropped in the meantime. Ask again.");
+  }
+  return reply;
+}
+
+/** @type {(text: string) => HTMLElement} */
+const quiet = (text) => element("span", { class: "quiet" }, text);
+
+/**
+ * @param {Row[string]} value
  * @returns {Node | string}
  */
 function cell(value) {
-  if (value === null) {
-    return element("span", { class: "quiet" }, "null");
+  if (typeof value !== "string") {
+    return value?.json ?? quiet("null");
   }
-  return typeof value === "object" ? JSON.stringify(value) : String(value);
+  return value === "" || value !== value.trim() ? element("span", {}, quiet("“"), value, quiet("”")) : value;
 }
 
 /**
  * A row from top to bottom, so that no column is out of sight.
  * @param {string[]} names
- * @param {Record<string, unknown>} row
+ * @param {Row} row
  * @returns {HTMLElement}
  */
 function record(names, row) {
@@ -45,7 +71,7 @@ function rowsOf(page) {
     return [record(names, page.rows[0])];
   }
   const opened = element("div", {});
-  /** @type {(row: Record<string, unknown>) => void} */
+  /** @type {(row: Row) => void} */
   const open = (row) => {
     opened.replaceChildren(record(names, row));
     opened.scrollIntoView({ block: "nearest" });
@@ -63,13 +89,13 @@ function rowsOf(page) {
  * @param {HTMLElement} failure
  * @returns {HTMLElement[]}
  */
-function downloads({ path, kind, values, fileName }, at, failure) {
+function downloads(question, at, failure) {
   return DOWNLOADS.map(({ label, ending, mediaType }) =>
     button(label, async () => {
       failure.replaceChildren();
       try {
-        const url = URL.createObjectURL(await fetchFile(path, { [kind]: values, at }, mediaType));
-        element("a", { href: url, download: `${fileName}-${at}.${ending}` }).click();
+        const url = URL.createObjectURL(await lookUp(question, { at }, (path, body) => fetchFile(path, body, mediaType)));
+        element("a", { href: url, download: `${question.table.name}-${at}.${ending}` }).click();
         setTimeout(() => URL.revokeObjectURL(url), BLOB_LIFETIME_MS);
       } catch (error) {
         failure.replaceChildren(problem(`Nothing was saved: ${/** @type {Error} */ (error).message}`));
@@ -84,13 +110,12 @@ function downloads({ path, kind, values, fileName }, at, failure) {
  * @returns {HTMLElement}
  */
 function pager(question, first) {
-  const { path, kind, values } = question;
   const pages = [first];
   const [position, total, controls, failure, rows] = ["span", "span", "span", "div", "div"].map((tag) => element(tag, {}));
   /** @param {number} number */
   async function turnTo(number) {
     try {
-      pages[number] ??= await call(path, { [kind]: values, limit: PAGE_ROWS, after: pages[number - 1].next });
+      pages[number] ??= await lookUp(question, { limit: PAGE_ROWS, after: pages[number - 1].next }, fetchPage);
     } catch (error) {
       failure.replaceChildren(problem(/** @type {Error} */ (error).message));
       return;
@@ -107,7 +132,7 @@ function pager(question, first) {
   }
   total.textContent = first.next ? "… rows" : plural(first.rows.length, "row");
   if (first.next) {
-    call(path, { [kind]: values, at: first.instant, count: true }).then(
+    lookUp(question, { at: first.instant, count: true }, fetchPage).then(
       (answer) => (total.textContent = plural(answer.count, "row")),
       (error) => (total.textContent = `an unknown number of rows (${error.message})`),
     );
@@ -119,22 +144,36 @@ function pager(question, first) {
 }
 
 /**
+ * @param {Question} question
+ * @param {(values: string[]) => void} askAgain
+ * @returns {HTMLElement}
+ */
+function caption({ index, kind, values }, askAgain) {
+  const conditions = index.columns.map((name, i) =>
+    i < values.length ? `${name} ${kind === "prefix" && i === values.length - 1 ? "starts with" : "equals"} “${values[i]}”` : `${name} is anything`,
+  );
+  const next = index.columns[values.length];
+  const narrower = next !== undefined && kind === "equals" ? [button(`Find where ${next} is empty text`, () => askAgain([...values, ""]))] : [];
+  return element("p", { class: "caption" }, `In ${index.name}, ${conditions.join(" and ")}. `, ...narrower);
+}
+
+/**
  * Values are looked up exactly as typed, since stored ones may have spaces too.
  * @param {Question} question
  * @param {(values: string[]) => void} askAgain
  * @returns {Promise<HTMLElement[]>}
  */
 export async function answerTo(question, askAgain) {
-  const { path, kind, values } = question;
-  const cleaned = values.map(unwrapped);
-  const hint = cleaned.some((value, i) => value !== values[i])
+  const cleaned = question.values.map(unwrapped);
+  const hint = cleaned.some((value, i) => value !== question.values[i])
     ? [element("p", {}, "What you typed has a space, a quote or an invisible character at one end. ", button("Find without it", () => askAgain(cleaned)))]
     : [];
+  const heading = [caption(question, askAgain), ...hint];
   try {
     /** @type {Page} */
-    const first = await call(path, { [kind]: values, limit: PAGE_ROWS });
-    return [...hint, first.rows.length > 0 ? pager(question, first) : note(`Nothing matches at instant ${count(first.instant)}.`)];
+    const first = await lookUp(question, { limit: PAGE_ROWS }, fetchPage);
+    return [...heading, first.rows.length > 0 ? pager(question, first) : note(`Nothing matches at instant ${count(first.instant)}.`)];
   } catch (error) {
-    return [...hint, problem(/** @type {Error} */ (error).message)];
+    return [...heading, problem(/** @type {Error} */ (error).message)];
   }
 }

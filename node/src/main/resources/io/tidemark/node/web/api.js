@@ -5,6 +5,9 @@ const TOKEN_KEY = "tidemark-token";
 const TIMEOUT_MS = 30_000;
 /** What chat programs and word processors leave around a pasted value. */
 const WRAPPING = /^[\s\p{Cf}‘’“”«»]+|[\s\p{Cf}‘’“”«»]+$/gu;
+const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]/g;
+/** Within the reply, its rows and one row. */
+const CELL_DEPTH = 3;
 
 export class Unauthorized extends Error {}
 export class NotFound extends Error {}
@@ -33,14 +36,28 @@ export function forgetToken() {
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 /**
- * Keeps the digits of a long that a JavaScript number would round.
- * @param {string} _key
- * @param {unknown} value
- * @param {{source?: string}} [context]
- * @returns {unknown}
+ * Parses a page of rows, in which each value but text and null becomes `{json}` with the server's own spelling.
+ * JavaScript would round a long, show -0.0 as 0, and reorder a map's keys.
+ * @param {string} text
+ * @returns {any}
  */
-function exact(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+function parsePage(text) {
+  const pieces = [];
+  let [depth, copied, start, section, previous] = [0, 0, 0, "", ""];
+  for (const { 0: token, index } of text.matchAll(JSON_TOKEN)) {
+    if (depth === 1 && token === ":") {
+      section = previous;
+    } else if (depth === CELL_DEPTH && section === '"rows"' && token === ":") {
+      start = index + 1;
+    } else if (depth === CELL_DEPTH && start > copied && (token === "," || token === "}")) {
+      const json = text.slice(start, index).trim();
+      pieces.push(text.slice(copied, start), json === "null" || json.startsWith('"') ? json : JSON.stringify({ json }));
+      copied = index;
+    }
+    depth += token === "{" || token === "[" ? 1 : token === "}" || token === "]" ? -1 : 0;
+    previous = token;
+  }
+  return JSON.parse(pieces.join("") + text.slice(copied));
 }
 
 /**
@@ -68,14 +85,21 @@ async function send(path, body, accept, signal) {
 }
 
 /**
- * Gets a path, or posts to it if there is a body. A lookup may take as long as it needs.
  * @param {string} path
- * @param {object} [body]
  * @returns {Promise<any>}
  */
-export async function call(path, body) {
-  const response = await send(path, body, "application/json", body ? undefined : AbortSignal.timeout(TIMEOUT_MS));
-  return JSON.parse(await response.text(), exact);
+export async function call(path) {
+  return (await send(path, undefined, "application/json", AbortSignal.timeout(TIMEOUT_MS))).json();
+}
+
+/**
+ * A lookup may take as long as it needs.
+ * @param {string} path
+ * @param {object} body
+ * @returns {Promise<any>}
+ */
+export async function fetchPage(path, body) {
+  return parsePage(await (await send(path, body, "application/json")).text());
 }
 
 /**

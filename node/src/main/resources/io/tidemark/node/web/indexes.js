@@ -3,12 +3,12 @@ import { bytes, count, element, grid, millis, plural, show, span } from "./view.
 
 /**
  * @typedef {{name: string, columns: string[], include?: string[], layout: string, state: string, phase: string, reason: string | null,
- *   rows_done: number, rows_merged: number, rows_total: number, plan_time: string, max_rows_per_second: number | null,
+ *   rows_done: number, rows_merged: number, rows_total: number, plan_instant: number, plan_time: string, max_rows_per_second: number | null,
  *   debt_files: number, runs: number, bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
- * @typedef {{time: number, sorted: number, merged: number}} Reading
+ * @typedef {{time: number, sorted: number, merged: number, limit: number | null}} Reading
  */
 
-/** A guess at what merging a row costs, next to sorting it. It only shapes the bar and the estimate. */
+/** A guess at what merging a row costs, next to sorting it. It only shapes the estimate. */
 const MERGE_COST = 1 / 3;
 /** A build this near its limit is held back by it. */
 const NEAR_LIMIT = 0.7;
@@ -21,7 +21,7 @@ const STEPS_FOR_A_RATE = 3;
 const readings = new Map();
 
 /**
- * Rows a second: lately, once the page has seen the build advance, and until then since its plan.
+ * Rows a second: lately, once the page has seen the build advance, and until then since its plan. Never above its limit.
  * @param {string} table
  * @param {Index} index
  * @param {number} now by the server's clock
@@ -29,8 +29,8 @@ const readings = new Map();
  */
 function ratesOf(table, index, now) {
   const key = `${table} ${index.name} ${index.plan_time}`;
-  const latest = { time: now, sorted: index.rows_done, merged: index.rows_merged };
-  const steps = readings.get(key) ?? [];
+  const latest = { time: now, sorted: index.rows_done, merged: index.rows_merged, limit: index.max_rows_per_second };
+  const steps = (readings.get(key) ?? []).filter((step) => step.limit === latest.limit);
   readings.set(key, steps);
   if (steps.at(-1)?.sorted !== latest.sorted || steps.at(-1)?.merged !== latest.merged) {
     steps.push(latest);
@@ -40,7 +40,7 @@ function ratesOf(table, index, now) {
   }
   const from = steps.length < STEPS_FOR_A_RATE ? { time: Date.parse(index.plan_time), sorted: 0, merged: 0 } : steps[0];
   const seconds = Math.max(1, now - from.time) / 1000;
-  return { sorted: (latest.sorted - from.sorted) / seconds, merged: (latest.merged - from.merged) / seconds };
+  return { sorted: Math.min((latest.sorted - from.sorted) / seconds, latest.limit ?? Infinity), merged: (latest.merged - from.merged) / seconds };
 }
 
 /**
@@ -70,11 +70,13 @@ function progress(table, index, now) {
   if (index.state === "ready") {
     return element("span", {}, plural(index.rows_total, "row"));
   }
-  const done = (index.rows_done + MERGE_COST * index.rows_merged) / Math.max(1, (1 + MERGE_COST) * index.rows_total);
   const merging = index.rows_done === index.rows_total;
-  const rows = `${count(merging ? index.rows_merged : index.rows_done)} of ${count(index.rows_total)} rows ${merging ? "merged" : "sorted"}`;
+  const done = merging ? index.rows_merged : index.rows_done;
+  const rows = `${count(done)} of ${count(index.rows_total)} rows ${merging ? "merged" : "sorted"}`;
   const pace = index.phase === "waiting for a worker" ? "" : estimate(index, ratesOf(table, index, now));
-  return element("span", {}, element("progress", { value: Math.min(done, 0.99) }), rows, element("div", { class: "quiet" }, pace));
+  const limit = index.max_rows_per_second ? `limited to ${plural(index.max_rows_per_second, "row")} a second` : "";
+  const bar = element("progress", { value: Math.min(done / Math.max(1, index.rows_total), 0.99) });
+  return element("span", {}, bar, rows, ...[pace, limit].map((line) => element("div", { class: "quiet" }, line)));
 }
 
 /**

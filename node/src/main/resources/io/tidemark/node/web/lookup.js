@@ -1,29 +1,29 @@
 // @ts-check
 import { answerTo } from "./answer.js";
-import { tablePath } from "./api.js";
 import { byId, element, note, show } from "./view.js";
 
-/** @typedef {{name: string, columns: string[], layout: string}} Choice */
+/** @typedef {import("./answer.js").Choice} Choice */
 
 const indexBox = /** @type {HTMLSelectElement} */ (byId("lookup-index"));
 const kindBox = /** @type {HTMLSelectElement} */ (byId("lookup-kind"));
 
-let table = "";
+let table = { name: "", id: "" };
 /** @type {Choice[]} */
 let choices = [];
+/** The table and index that the form stands for. Their names alone may pass to others. */
+let subject = "";
 /** Only the latest question may show its answer. */
 let questions = 0;
 
+/** @type {() => Choice | undefined} */
+const chosenIndex = () => choices.find(({ name }) => name === indexBox.value);
+
 /**
- * @param {string} tableName
+ * @param {{name: string, id: string}} shownTable
  * @param {Choice[]} readyIndexes
  */
-export function offerIndexes(tableName, readyIndexes) {
-  if (tableName !== table) {
-    questions++;
-    show("answer");
-  }
-  table = tableName;
+export function offerIndexes(shownTable, readyIndexes) {
+  table = shownTable;
   choices = readyIndexes;
   const chosen = indexBox.value;
   show("lookup-index", ...choices.map(({ name }) => element("option", { value: name }, name)));
@@ -33,8 +33,18 @@ export function offerIndexes(tableName, readyIndexes) {
   showInputs();
 }
 
+export function forgetAnswer() {
+  questions++;
+  show("answer");
+}
+
 function showInputs() {
-  const index = choices.find(({ name }) => name === indexBox.value);
+  const index = chosenIndex();
+  const before = subject;
+  subject = `${table.id} ${index?.plan_instant}`;
+  if (subject !== before) {
+    forgetAnswer();
+  }
   show("lookup-values", ...(index?.columns ?? []).map((name) => element("input", { placeholder: name, "aria-label": name })));
   kindBox.options[1].disabled = index?.layout !== "sorted";
   if (kindBox.options[1].disabled) {
@@ -45,17 +55,17 @@ function showInputs() {
 /** @type {() => HTMLInputElement[]} */
 const inputs = () => [...byId("lookup-values").querySelectorAll("input")];
 
-async function ask() {
-  const values = inputs().map((input) => input.value);
-  while (values.length > 1 && values.at(-1) === "") {
-    values.pop();
+/** @param {string[]} values */
+async function ask(values) {
+  const index = chosenIndex();
+  if (!index) {
+    return;
   }
-  const path = `${tablePath(table)}/indexes/${encodeURIComponent(indexBox.value)}/lookup`;
   const question = ++questions;
   show("answer", note("Looking…"));
-  const content = await answerTo({ path, kind: kindBox.value, values, fileName: table }, (cleaned) => {
-    cleaned.forEach((value, i) => (inputs()[i].value = value));
-    ask();
+  const content = await answerTo({ table, index, kind: kindBox.value, values }, (others) => {
+    others.forEach((value, i) => (inputs()[i].value = value));
+    ask(others);
   });
   if (question === questions) {
     byId("answer").replaceChildren(...content);
@@ -63,7 +73,13 @@ async function ask() {
 }
 
 indexBox.addEventListener("change", showInputs);
+byId("lookup").addEventListener("input", forgetAnswer);
 byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  ask();
+  const values = inputs().map((input) => input.value);
+  // A hash index needs a value for every column.
+  while (chosenIndex()?.layout === "sorted" && values.length > 1 && values.at(-1) === "") {
+    values.pop();
+  }
+  ask(values);
 });

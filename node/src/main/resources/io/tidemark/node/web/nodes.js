@@ -8,6 +8,10 @@ import { byId, element, grid, moment, plural, show } from "./view.js";
  */
 
 const LATELY_MS = 600_000;
+const HEADINGS = ["Name", "Role", "Release", "State"];
+
+/** @type {{time: number, rows: (Node | string)[][]}} */
+let shown = { time: 0, rows: [] };
 
 /** @type {(node: Member) => string} */
 const version = (node) => (node.release ? `${node.release}, level ${node.feature_level}` : "");
@@ -36,7 +40,8 @@ export function showNodes({ nodes, gone }, sequencer) {
     state(node),
   ]);
   const silent = gone.map((node) => [node.name, node.role, version(node), element("span", { class: "failed" }, moment(node.last_heard ?? ""))]);
-  show("nodes", grid(["Name", "Role", "Release", "State"], present, "None are known."));
+  shown = { time: performance.now(), rows: present };
+  show("nodes", grid(HEADINGS, present, "None are known."));
   show("gone", grid(["Name", "Role", "Release", "Last heard"], silent, "None in the last day, since this server started."));
   const lately = gone.filter((node) => Date.now() - Date.parse(node.last_heard ?? "") < LATELY_MS);
   const others = lately.length > 1 ? `, and ${plural(lately.length - 1, "other node")} in the last ten minutes` : "";
@@ -44,4 +49,14 @@ export function showNodes({ nodes, gone }, sequencer) {
   byId("lost").hidden = lately.length === 0;
   byId("no-worker").hidden = nodes.some((node) => node.role === "worker");
   byId("cluster").hidden = false;
+}
+
+/**
+ * Stops calling nodes up, unless the server has said so since then.
+ * @param {number} time as `performance.now` gives it
+ */
+export function doubtNodesUnheardSince(time) {
+  if (shown.time < time) {
+    show("nodes", grid(HEADINGS, shown.rows.map((row) => row.with(-1, "not known")), "None are known."));
+  }
 }

@@ -1,6 +1,7 @@
 // @ts-check
 import { NotFound, Unauthorized, call, forgetToken, hasToken, tablePath, useToken } from "./api.js";
-import { showNodes } from "./nodes.js";
+import { forgetAnswer } from "./lookup.js";
+import { doubtNodesUnheardSince, showNodes } from "./nodes.js";
 import { showTable } from "./table.js";
 import { byId, count, element, show, span } from "./view.js";
 
@@ -89,6 +90,7 @@ async function refresh() {
     const waited = performance.now() - start;
     if (current() && waited >= STALE_AFTER_MS) {
       showProblem(`The server has not answered for ${span(waited / 1000)}, so what you see is old.`);
+      doubtNodesUnheardSince(start);
     }
   }, REFRESH_MS / 2);
   const error = await showCluster(current).then(() => undefined, (failure) => failure);
@@ -97,10 +99,15 @@ async function refresh() {
     return;
   }
   const locked = error instanceof Unauthorized;
+  doubtNodesUnheardSince(start);
+  if (locked) {
+    forgetAnswer();
+  }
   showProblem(!error || (locked && !hasToken()) ? "" : locked ? error.message : `Cannot refresh, so what you see may be old: ${error.message}`);
   byId("sign-in").hidden = !locked;
   byId("sign-out").hidden = locked || !hasToken();
-  byId("content").hidden = byId("tables").hidden = locked;
+  byId("content").hidden = byId("banners").hidden = byId("tables").hidden = locked;
+  filter.hidden ||= locked;
   if (!locked && !document.hidden) {
     nextRefresh = setTimeout(refresh, REFRESH_MS);
   }

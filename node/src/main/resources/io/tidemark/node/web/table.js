@@ -7,7 +7,7 @@ import { bytes, clock, count, element, grid, millis, moment, note, problem, show
 /**
  * @typedef {{time: string, from: string, to: string | null, handed_over: boolean}} Takeover
  * @typedef {{catalog: string, source: string, lag_seconds: number | null, problem: string | null}} Source
- * @typedef {{name: string, key: string[], instant: number, oldest_instant: number, files: number, stored_rows: number,
+ * @typedef {{name: string, id: string, key: string[], instant: number, oldest_instant: number, files: number, stored_rows: number,
  *   bytes: number, retained_bytes: number, unsettled_keys: number, sequencer: string | null, feature_level: number,
  *   last_takeover: Takeover | null, follows?: Source | null, indexes: import("./indexes.js").Index[]}} Table
  * @typedef {{instant: number, time: string, kind: string, detail: string, rows: number, caller: string | null}} TimelineEvent
@@ -70,5 +70,5 @@ export function showTable(table, events, latency) {
   showIndexes(table.name, table.indexes, latency.now_ms);
   showLatency(latency);
   showTimeline(events);
-  offerIndexes(table.name, table.indexes.filter((index) => index.state === "ready"));
+  offerIndexes(table, table.indexes.filter((index) => index.state === "ready"));
 }
