@@ -185,7 +185,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Where the cluster's store is, for {@link io.tidemark.store.Stores#open}. */
     public StoreConfig storeConfig() {
-        return Json.as(StoreConfig.class, get("/v1/store"));
+        return Json.as(StoreConfig.class, get("/v1/store")).existing();
     }
 
     /** Any route of the HTTP API. */

@@ -41,7 +41,7 @@ public final class KnownFolder {
                     "the cluster that this node served there is gone",
                     " To start or join another cluster there, delete " + dir.resolve(NOTE) + ".");
         }
-        ClusterStore cluster = Stores.open(config);
+        ClusterStore cluster = Stores.open(served ? config.existing() : config);
         try {
             if (!served) {
                 String claim = HexFormat.of().formatHex(cluster.get(FolderPresence.CLAIM));

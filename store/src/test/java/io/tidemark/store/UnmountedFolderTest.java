@@ -97,6 +97,52 @@ class UnmountedFolderTest {
     }
 
     @Test
+    void aWriterStartsNoClusterOnTheMountPoint() throws IOException {
+        StoreConfig config = StoreConfig.of(point.toUri());
+        Stores.open(config).close();
+
+        unmount();
+        assertFails(ErrorCode.UNAVAILABLE, "Mount its disk", () -> Stores.open(config.existing()));
+        assertThat(point).isEmptyDirectory();
+
+        mount();
+        Stores.open(config.existing()).close();
+    }
+
+    @Test
+    void aNodeThatRestartsRemembersItsStore() throws IOException {
+        StoreConfig config = StoreConfig.of(point.toUri());
+        Path dir = temporary.resolve("node");
+        KnownFolder.open(config, dir).close();
+
+        unmount();
+        assertFails(ErrorCode.UNAVAILABLE, "known-store", () -> KnownFolder.open(config, dir));
+        assertThat(point).isEmptyDirectory();
+        Stores.open(config).close();
+        assertFails(ErrorCode.UNAVAILABLE, "known-store", () -> KnownFolder.open(config, dir));
+
+        mount();
+        KnownFolder.open(config, dir).close();
+        KnownFolder.open(StoreConfig.of(temporary.resolve("another").toUri()), dir)
+                .close();
+    }
+
+    @Test
+    void anUploadStoreMayBeAwayAtTheStart() throws IOException {
+        StoreConfig layout =
+                new StoreConfig(temporary.resolve("main").toUri(), null, List.of(), List.of(point.toUri()));
+        Stores.open(layout).close();
+
+        unmount();
+        try (ClusterStore store = Stores.open(layout)) {
+            assertAway(store, "tables/t/uploads/");
+
+            mount();
+            assertThat(store.putIfAbsent("tables/t/uploads/a", BODY)).isTrue();
+        }
+    }
+
+    @Test
     void aClusterStartedOnTheMountPointIsNotTakenForIt() throws IOException {
         StoreConfig config = StoreConfig.of(point.toUri());
         try (ClusterStore store = Stores.open(config)) {
