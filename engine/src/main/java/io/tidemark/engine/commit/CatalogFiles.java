@@ -1,18 +1,22 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.store.Slice;
+import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,20 @@ public record CatalogFiles(
 
     /** @param vectors by place in {@code sources}, all in objects of the upload */
     public record Deleted(UploadName upload, Map<Integer, VectorRef> vectors) {}
+
+    /** The server that inspected them may have another store than the sequencer. */
+    void requireStored(NodeContext node) {
+        Stream<Slice> files = sources.stream()
+                .filter(source -> !source.outsideStore())
+                .map(source -> new Slice(source.location(), 0, source.size()));
+        Stream<Slice> vectors = deleted == null
+                ? Stream.empty()
+                : deleted.vectors.values().stream().map(VectorRef::slice);
+        WholeObjects.firstFlaw(node.store(), node.scheduler(), Stream.concat(files, vectors))
+                .ifPresent(flaw -> {
+                    throw ErrorCode.INVALID.error("Invalid commit: in the store of the table's sequencer, " + flaw);
+                });
+    }
 
     /** Takes the commit's parts followed by these files. */
     void putInOrder(List<Part> parts) {

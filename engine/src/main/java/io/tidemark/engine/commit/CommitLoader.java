@@ -101,6 +101,7 @@ final class CommitLoader {
         boolean needsKeys = table.schema().keyed() && !firstImport;
         parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
         if (catalog != null) {
+            catalog.requireStored(node);
             catalog.putInOrder(parts);
         }
         List<Part> covered = leader.builds().closing().withEntries(parts, upload);
