@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.commit.CommitCopies;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
@@ -22,7 +23,8 @@ public record Leadership(
         TableJobs jobs,
         ReadPins readPins,
         Follower follower,
-        AlterationGate alterations) {
+        AlterationGate alterations,
+        CommitCopies commitCopies) {
 
     public static Leadership begin(
             Term term,
@@ -44,6 +46,16 @@ public record Leadership(
         readPins.start();
 
         return new Leadership(
-                term, writes, imports, hashes, entries, builds, jobs, readPins, follower, new AlterationGate(term));
+                term,
+                writes,
+                imports,
+                hashes,
+                entries,
+                builds,
+                jobs,
+                readPins,
+                follower,
+                new AlterationGate(term),
+                new CommitCopies());
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 public record Repair(List<String> giveUp, boolean trust, boolean digest) implements Command {
     @Override
     public long run(Leadership leader) {
+        leader.term().confirmedState();
         FileRepair repair = new FileRepair(leader.term());
         try {
             if (!giveUp.isEmpty()) {

@@ -11,6 +11,7 @@ import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -38,6 +39,11 @@ public record Commit(
     public Commit {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
             throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+        }
+        // The log and messages hold UTF-8, in which two such ids would become one.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid request_id: it has half of a surrogate pair, so it is not Unicode text");
         }
     }
 
@@ -67,10 +73,20 @@ public record Commit(
         Term term = leader.term();
         Following.refuseWrite(term.state());
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
-        OptionalLong first = term.state().ledger().judge(idAlone);
+        // The table may have been dropped under a later sequencer, and another table may have its name.
+        OptionalLong first = term.state().ledger().judge(idAlone).isPresent()
+                ? term.confirmedState().ledger().judge(idAlone)
+                : OptionalLong.empty();
         if (first.isPresent()) {
             return first.getAsLong();
         }
+        try (CommitCopies.Copy copy = leader.commitCopies().enter(requestId)) {
+            return loadAndRecord(leader, idAlone, copy, ifRecorded);
+        }
+    }
+
+    private long loadAndRecord(Leadership leader, Ledger.Claim idAlone, CommitCopies.Copy copy, Runnable ifRecorded) {
+        Term term = leader.term();
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;
@@ -82,13 +98,20 @@ public record Commit(
             claim = loader.claim();
             committed = loader.load();
         } catch (TidemarkException unusable) {
+            boolean last = copy.leave();
             TableState confirmed = term.confirmedState();
             // Another server can show a new column before its sequencer hears that the put has landed.
             if (!confirmed.schema().equals(schema)) {
                 throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
             }
             // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
-            return confirmed.ledger().judge(claim).orElseThrow(() -> unusable);
+            return confirmed
+                    .ledger()
+                    .judge(claim)
+                    .orElseThrow(() -> last
+                            ? unusable
+                            : ErrorCode.UNAVAILABLE.error(
+                                    "Another copy of the request may still commit. Repeat the request.", unusable));
         }
         try {
             Outcome outcome = term.record(committed);

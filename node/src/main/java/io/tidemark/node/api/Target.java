@@ -29,12 +29,20 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
                 exchange::clientWaiting);
     }
 
+    static boolean isNamedById(Exchange exchange) {
+        return exchange.header(HEADER).isPresent();
+    }
+
     long execute(Command command) {
         return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
     }
 
     void drop() {
-        server.dropTable(table, false, caller);
+        if (seen instanceof Long instant) {
+            server.dropTableAsOf(table, instant, caller);
+        } else {
+            server.dropTable(table, false, caller);
+        }
     }
 
     private static long instantIn(String header, TableState table) {

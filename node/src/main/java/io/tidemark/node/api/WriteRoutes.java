@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.NewPartitions;
@@ -22,6 +23,7 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Parts and commits. */
 record WriteRoutes(
@@ -80,10 +82,11 @@ record WriteRoutes(
         markIfSequencer(exchange);
         // A part names its table. Files do not, so a late copy could add them to a new table of the same name.
         Caller caller = commit.files().isEmpty() ? Caller.PRESENT : exchange::clientWaiting;
-        ReportedCommit.Report report = ReportedCommit.Report.of(CurrentTable.call(
-                server,
-                table,
-                () -> server.execute(table, new ReportedCommit(partitions.resolve(table, commit)), caller)));
+        Supplier<Command> command = () -> new ReportedCommit(partitions.resolve(table, commit));
+        ReportedCommit.Report report = ReportedCommit.Report.of(
+                Target.isNamedById(exchange)
+                        ? Target.of(server, exchange).execute(command.get())
+                        : CurrentTable.call(server, table, () -> server.execute(table, command.get(), caller)));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }

@@ -9,6 +9,7 @@ import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.Guarded;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.ReportDamagedRun;
@@ -233,7 +234,7 @@ final class HostedTable implements TableSource {
         try {
             timeline.log().checkWritable(known(), command);
             long instant = repeat(command, atArrival, caller);
-            if (command instanceof DropTable) {
+            if ((command instanceof Guarded guarded ? guarded.alteration() : command) instanceof DropTable) {
                 unlist();
             }
             return instant;
@@ -277,8 +278,13 @@ final class HostedTable implements TableSource {
 
     /** Returns once the table is dropped, whether by this call, a lost attempt of it, or another. */
     void drop(boolean keepFiles) {
+        drop(new DropTable(keepFiles), null, Caller.PRESENT);
+    }
+
+    /** @param drop a {@link DropTable}, which may be bound to an instant */
+    void drop(Command drop, @Nullable TableState atArrival, Caller caller) {
         try {
-            execute(new DropTable(keepFiles));
+            execute(drop, atArrival, caller);
         } catch (TidemarkException e) {
             if (!timeline.fresh().state().header().dropped()) {
                 throw e;

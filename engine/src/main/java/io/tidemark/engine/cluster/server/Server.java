@@ -10,6 +10,7 @@ import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
@@ -225,8 +226,12 @@ public final class Server implements AutoCloseable {
 
     /** @param keepFiles leaves the table's objects on the store */
     public void dropTable(TableState table, boolean keepFiles, Caller caller) {
-        caller.checkWaiting();
-        tables.hosted(table.id()).drop(keepFiles);
+        tables.hosted(table.id()).drop(new DropTable(keepFiles), table, caller);
+    }
+
+    /** For a caller that has named the table by its id. It is void if the table was altered after the instant. */
+    public void dropTableAsOf(TableState table, long seen, Caller caller) {
+        tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }
 
     /** Why this server has stood down, if it has. */
@@ -263,7 +268,8 @@ public final class Server implements AutoCloseable {
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll);
             case Message.Report report -> {
-                host.board().report(MissingFileCheck.at(report, host.node().store()));
+                Message.Report heard = MissingFileCheck.at(report, host.node().store());
+                host.board().report(OutputCheck.at(heard, host.board(), host.node()));
                 yield true;
             }
         }));

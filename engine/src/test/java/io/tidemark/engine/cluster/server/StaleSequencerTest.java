@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -23,6 +24,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -49,6 +51,8 @@ class StaleSequencerTest {
     private final ObjectStore store = new MemoryStore();
     private final AtomicBoolean slowLogReply = new AtomicBoolean();
     private final CompletableFuture<Void> fileInspected = new CompletableFuture<>();
+    private final AtomicBoolean holdsFirstLook = new AtomicBoolean();
+    private final CompletableFuture<Void> firstLookGoesOn = new CompletableFuture<>();
     private final Server server =
             new Server(context(), URL, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
     private final Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
@@ -106,6 +110,66 @@ class StaleSequencerTest {
         assertThat(server.table("t").schema().columns()).hasSize(2);
     }
 
+    @Test
+    void aDroppedTableDoesNotAnswerForARequestThatItOnceCommitted() {
+        Commit load = new Commit("load", List.of(), List.of(putFile()), false);
+        server.execute(table, load);
+        Command afterDrop = leader -> {
+            try (Sequencer successor = Sequencer.takeOver(follower, scheduler, follower.fresh(), URL)) {
+                scheduler.await(successor.submit(new TableDropped(false), Duration.ZERO));
+            }
+            return load.run(leader);
+        };
+        assertThatThrownBy(() -> server.execute(table, afterDrop))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void aCopyThatCannotLoadIsNoRefusalWhileAnotherMayStillCommit() {
+        Commit load = new Commit("load", List.of(), List.of(putFile()), false);
+        holdsFirstLook.set(true);
+        CompletableFuture<Long> first = scheduler.fork(() -> server.execute(table, load));
+        scheduler.await(fileInspected);
+        // The file is away while the second copy looks for it.
+        store.delete(List.of(FILE));
+        Command second = leader -> {
+            assertThatThrownBy(() -> load.run(leader)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            return 0;
+        };
+        try {
+            server.execute(table, second);
+        } finally {
+            putFile();
+            firstLookGoesOn.complete(null);
+        }
+        assertThat(scheduler.await(first)).isGreaterThan(table.instant());
+    }
+
+    @Test
+    void aDropIsNotRepeatedOnceItsCallerHasLeft() {
+        AtomicInteger looks = new AtomicInteger();
+        Caller leavesAfterOneAttempt = () -> {
+            if (looks.incrementAndGet() > 1) {
+                return false;
+            }
+            // This voids the attempt.
+            server.execute(table, new AddColumn(new ColumnDefinition("tag", "string", false)));
+            return true;
+        };
+        assertThatThrownBy(() -> server.dropTable(table, false, leavesAfterOneAttempt))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(server.tableNames()).containsExactly("t");
+    }
+
+    private String putFile() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter file = new ParquetWriter(schema.columns(), bytes);
+        file.write(new Object[] {1L});
+        file.finish(FILE);
+        store.put(FILE, bytes.toByteArray());
+        return FILE;
+    }
+
     private NodeContext context() {
         ObjectStore slow = new ForwardingStore(store) {
             @Override
@@ -120,7 +184,11 @@ class StaleSequencerTest {
             @Override
             public Optional<ObjectInfo> stat(String location) {
                 if (location.equals(FILE)) {
+                    boolean held = holdsFirstLook.getAndSet(false);
                     fileInspected.complete(null);
+                    if (held) {
+                        scheduler.await(firstLookGoesOn);
+                    }
                 }
                 return super.stat(location);
             }
