@@ -151,6 +151,7 @@ class AwsEnvironmentTest {
             case "/federation/credentials" -> SSO_REPLY;
             default -> action.find() ? STS_REPLY.formatted(action.group(1)) : "unknown";
         };
+        exchange.getResponseHeaders().set("ETag", "\"tag\"");
         exchange.sendResponseHeaders(200, reply.length());
         exchange.getResponseBody().write(reply.getBytes(StandardCharsets.UTF_8));
         exchange.close();
