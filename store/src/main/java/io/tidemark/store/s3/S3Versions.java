@@ -1,6 +1,8 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.store.OldVersion;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,11 +18,15 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** Erases what a versioned bucket keeps of deleted objects. */
 record S3Versions(S3Client client, S3Address root) {
     private static final int NOT_IMPLEMENTED = 501;
     private static final int FORBIDDEN = 403;
+
+    /** The header has whole seconds, and a long page takes time to arrive. */
+    private static final Duration UNNOTICED_LEAD = Duration.ofSeconds(10);
 
     /** While versioning is suspended, a new object takes over this id. */
     private static final String SHARED_ID = "null";
@@ -65,9 +71,10 @@ record S3Versions(S3Client client, S3Address root) {
         // A key's latest entry is listed before its others.
         for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
                 request -> request.bucket(root.bucket()).prefix(root.key() + folder))) {
+            long dueByMillis = deletedByMillis - clockLeadMillis(page);
             for (DeleteMarkerEntry marker : page.deleteMarkers()) {
                 if (marker.isLatest() && !spared.test(locationOf(marker.key()))) {
-                    (marker.lastModified().toEpochMilli() <= deletedByMillis ? due : notYetDue).add(marker.key());
+                    (marker.lastModified().toEpochMilli() <= dueByMillis ? due : notYetDue).add(marker.key());
                 }
                 if (due.contains(marker.key()) && !SHARED_ID.equals(marker.versionId())) {
                     markers.add(identifier(marker.key(), marker.versionId()));
@@ -97,6 +104,16 @@ record S3Versions(S3Client client, S3Address root) {
                         .filter(marker -> !left.containsKey(marker.key()))
                         .toList());
         return List.copyOf(left.values());
+    }
+
+    /** The markers bear the store's time, so a clock here that is ahead of it would erase early. */
+    private static long clockLeadMillis(ListObjectVersionsResponse page) {
+        return page.sdkHttpResponse()
+                .firstMatchingHeader("Date")
+                .map(date -> Duration.between(DateUtils.parseRfc822Date(date), Instant.now()))
+                .filter(lead -> lead.compareTo(UNNOTICED_LEAD) > 0)
+                .map(Duration::toMillis)
+                .orElse(0L);
     }
 
     private String locationOf(String key) {
