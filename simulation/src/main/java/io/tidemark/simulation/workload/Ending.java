@@ -7,6 +7,7 @@ import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import java.time.Duration;
@@ -21,6 +22,10 @@ final class Ending {
 
     /** Enough to find each lost run, since one is reported at a time. */
     private static final int MOST_VERIFICATIONS = 50;
+
+    private static final int MOST_SECONDS_TO_CLEAN = 900;
+    private static final int SECONDS_BETWEEN_STANDSTILLS = 10;
+    private static final Duration STANDSTILL = Duration.ofHours(2);
 
     private final Cluster cluster;
     private final Oracle oracle;
@@ -42,16 +47,32 @@ final class Ending {
         tables.forEach(Oracle::auditEverything);
         oracle.state().indexes().values().stream().filter(Index::ready).forEach(this::verifyAfterRepair);
 
-        awaitNone("Garbage:", () -> {
-            // Clocks race on, so that every retention passes, also from a time that a wrong clock left in the log.
-            clockError = clockError.plus(WORST_CLOCK_ERROR);
-            cluster.machines().forEach(machine -> machine.setClockError(clockError));
-            return tables.stream().flatMap(table -> garbageOf(table).stream()).toList();
-        });
+        awaitNoGarbage();
         tables.forEach(Oracle::auditEverything);
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
+    }
+
+    private void awaitNoGarbage() {
+        for (int seconds = 1; ; seconds++) {
+            cluster.machines().forEach(Machine::restart);
+            // Clocks race on, so that they also pass a time that a wrong clock left in the log.
+            clockError = clockError.plus(WORST_CLOCK_ERROR);
+            cluster.machines().forEach(machine -> machine.setClockError(clockError));
+            List<String> left =
+                    tables.stream().flatMap(table -> garbageOf(table).stream()).toList();
+            if (left.isEmpty()) {
+                return;
+            }
+            Violation.unless(seconds < MOST_SECONDS_TO_CLEAN, () -> "No progress: Garbage: " + left);
+            client.process().sleep(Duration.ofSeconds(1));
+            if (seconds % SECONDS_BETWEEN_STANDSTILLS == 0) {
+                // A retention passes only in real time, which takes no steps while every machine stands still.
+                cluster.machines().forEach(machine -> machine.process().pauseFor(STANDSTILL));
+                client.process().sleep(STANDSTILL);
+            }
+        }
     }
 
     /** By now that includes every file that compaction has replaced. */
