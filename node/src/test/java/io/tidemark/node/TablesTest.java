@@ -224,9 +224,10 @@ class TablesTest {
         second.table("upkeep").get("/rows?at=" + old).fails(410, "expired");
         assertThat(table.get("/rows").column("n")).containsExactlyInAnyOrder("3", "2");
         assertThat(table.get("/rows?at_time="
-                                + Instant.now().plusSeconds(60).truncatedTo(java.time.temporal.ChronoUnit.SECONDS))
+                                + Instant.now().plusSeconds(1).truncatedTo(java.time.temporal.ChronoUnit.SECONDS))
                         .rows())
                 .hasSize(2);
+        table.get("/rows?at_time=" + Instant.now().plusSeconds(3600)).fails(400, "invalid");
         table.get("/rows?at_time=2001-01-01T00:00:00Z").fails(410, "expired");
     }
 
@@ -270,7 +271,8 @@ class TablesTest {
         beforeDrop.delete("/indexes/i").fails(503, "unavailable");
         table.get("/indexes/i").ok();
 
-        beforeDrop.delete("").ok();
+        beforeDrop.delete("").fails(503, "unavailable");
+        seeing(table).delete("").ok();
         keyed("late").write("id\nkept\n");
         beforeDrop.delete("").fails(404, "not_found");
         assertThat(table.get("/rows").column("id")).containsExactly("kept");
@@ -281,7 +283,7 @@ class TablesTest {
     void pagesOfAReadByTimeStayOnOneInstant() {
         Api table = keyed("timed");
         table.write("id\na\nb\n");
-        String read = "/rows?limit=1&at_time=" + Instant.now().plusSeconds(3600);
+        String read = "/rows?limit=1&at_time=" + Instant.now().plusMillis(500);
         String next = table.get(read).ok().get("next").asText();
         table.erase("id\nb\n");
         assertThat(table.get(read + "&after=" + next).column("id")).containsExactly("b");

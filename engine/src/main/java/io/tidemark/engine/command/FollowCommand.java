@@ -14,6 +14,12 @@ import java.time.Duration;
     @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
 })
 public interface FollowCommand extends Command {
+    /**
+     * For any table: returns once the sequencer's writes in flight have landed, and records nothing. No file has this
+     * location, and unlike a command of its own, sequencers of earlier releases know it.
+     */
+    Command AWAIT_WRITES = new ExplainLostFile("");
+
     /** For a new table. Returns when it has the source's current snapshot. */
     record BeginFollowing(SourceName source, String uuid) implements FollowCommand {
         @Override

@@ -20,13 +20,11 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
-import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -232,14 +230,6 @@ record ReadRoutes(Server server, Scheduler scheduler) {
             // A later page stays at the first one's instant, though the time may stand for a newer one by now.
             return Optional.empty();
         }
-        TableState table = server.table(Paths.table(exchange));
-        long millis = TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment));
-        long found = (table.following() == null
-                        ? table.instantAt(millis)
-                        : server.source(table).instantAt(millis))
-                .orElseThrow(() -> ErrorCode.EXPIRED.error(
-                        "Table '" + table.name() + "' retains no instant from " + moment + " or before"));
-        // No rows change between one event and the next, so the oldest instant stands in for the last event before it.
-        return Optional.of(Math.max(found, table.horizon()));
+        return Optional.of(new TimeTravel(server, scheduler).instantAt(Paths.table(exchange), moment));
     }
 }
