@@ -102,7 +102,7 @@ public final class Follower {
     }
 
     /**
-     * A data file could not be read. If the source has removed it by now, the instants that had it expire. So do those of
+     * A data file could not be read. If the source has removed it by now, and it is gone for good, the instants that had it expire. So do those of
      * all snapshots that the source has expired, since a task names only one of the files that it misses.
      */
     public void expireIfRemoved(String location) {
@@ -113,7 +113,10 @@ public final class Follower {
         SourceHead head = catchUp(PATIENCE);
         TableState state = term.state();
         long removal = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
-        long oldest = Math.max(removal == DataFile.NOT_REMOVED ? 0 : removal, afterLastExpired(state, head));
+        if (removal == DataFile.NOT_REMOVED || !new RemovedFile(term.node().store(), state, location).isGone(head)) {
+            return;
+        }
+        long oldest = Math.max(removal, afterLastExpired(state, head));
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= oldest)
                 .map(DataFile::id)

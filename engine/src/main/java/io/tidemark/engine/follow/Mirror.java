@@ -41,6 +41,7 @@ final class Mirror {
     private final Workers workers;
     private final IndexedDeletes indexedDeletes;
     private final Runnable beforeRecording;
+    private final PassingOver passing;
 
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
@@ -55,6 +56,7 @@ final class Mirror {
         this.workers = new Workers(term);
         this.indexedDeletes = new IndexedDeletes(term);
         this.beforeRecording = beforeRecording;
+        this.passing = new PassingOver(term.node().store(), term.scheduler());
     }
 
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
@@ -94,18 +96,17 @@ final class Mirror {
 
     /** The way here is gone, but this snapshot and later ones may still be asked for. */
     private void resumeAt(SourceHead head, SourceSnapshot snapshot) {
-        try {
+        if (snapshot.id() == head.current().id()) {
             reconcile(head, snapshot);
-        } catch (TidemarkException e) {
-            if (!liesInSource(e) || snapshot.id() == head.current().id()) {
-                throw e;
-            }
+            return;
+        }
+        passing.tryFirst(snapshot.id(), () -> reconcile(head, snapshot)).ifPresent(e -> {
             LOG.info(
                     "Table {} goes straight to its source's current snapshot. {}",
                     term.state().name(),
                     e.getMessage());
             reconcile(head, head.current());
-        }
+        });
     }
 
     /** Whether trying again at once would meet the same error. */
