@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.build.PieceExchange;
+import io.tidemark.engine.cleanup.AgeMemory;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.IndexCopies;
@@ -23,7 +24,8 @@ public record NodeContext(
         RunWriter runWriter,
         PieceExchange pieces,
         Sources sources,
-        IndexCopies indexCopies) {
+        IndexCopies indexCopies,
+        AgeMemory ages) {
     private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
@@ -51,6 +53,31 @@ public record NodeContext(
                 new IndexCopies(Scratch.IN_HEAP, cache.budgetBytes(), scheduler));
     }
 
+    public NodeContext(
+            Scheduler scheduler,
+            ObjectStore store,
+            ReadCache cache,
+            Transport transport,
+            MeterRegistry metrics,
+            Settings settings,
+            RunWriter runWriter,
+            PieceExchange pieces,
+            Sources sources,
+            IndexCopies indexCopies) {
+        this(
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                sources,
+                indexCopies,
+                new AgeMemory(scheduler));
+    }
+
     /** For background work. Has sort buffers of its own. */
     public NodeContext with(Scheduler yielding, ObjectStore other) {
         return new NodeContext(
@@ -63,7 +90,8 @@ public record NodeContext(
                 runWriter.on(other, yielding, new ParquetFiles(other, yielding, cache)),
                 pieces,
                 sources,
-                indexCopies);
+                indexCopies,
+                ages);
     }
 
     /** For a worker that serves its pieces to others at this URL. */
@@ -78,18 +106,19 @@ public record NodeContext(
                 runWriter,
                 new PieceExchange(url),
                 sources,
-                indexCopies);
+                indexCopies,
+                ages);
     }
 
     public NodeContext following(Sources catalogs) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs, indexCopies);
+                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs, indexCopies, ages);
     }
 
     /** For a worker that has a disk for its share of record-key indexes. */
     public NodeContext copyingTo(IndexCopies copies) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, sources, copies);
+                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, sources, copies, ages);
     }
 
     /** For a worker that has a disk for the pieces of large backfills. */
@@ -104,7 +133,8 @@ public record NodeContext(
                 runWriter.keepingOn(disk, bytes),
                 pieces,
                 sources,
-                indexCopies);
+                indexCopies,
+                ages);
     }
 
     public ParquetFiles parquet() {

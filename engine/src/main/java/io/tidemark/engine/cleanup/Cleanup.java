@@ -2,25 +2,24 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.plan.PlanObjects;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +28,21 @@ import org.slf4j.LoggerFactory;
 public final class Cleanup {
     private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
     private static final int FILES_PER_RECORD = 1000;
-    private static final int OBJECTS_PER_TASK = 1000;
+    private static final int OBJECTS_PER_REQUEST = 1000;
+    private static final int PARALLEL_DELETES = 2;
+    private static final Duration LONGEST_WATCH_OF_A_COPY = Duration.ofHours(6);
 
     private final Term term;
     private final IndexJobs indexes;
     private final AbandonedFiles abandoned;
     private final Listings listings;
+    private final InstantAges ages;
 
     public Cleanup(Term term, IndexJobs indexes) {
         this.term = term;
         this.indexes = indexes;
         this.listings = new Listings(term);
+        this.ages = new InstantAges(term);
         this.abandoned = new AbandonedFiles(term.scheduler());
     }
 
@@ -60,15 +63,33 @@ public final class Cleanup {
         return mark(state, List.of(), Effort.BACKGROUND);
     }
 
+    /** A period has passed only when both the records' stamps and {@link InstantAges} say so. */
     public void expire(Retention retention, long furthestHorizon, Effort effort) {
-        TableState state = term.state();
-        long oldEnough =
+        try {
+            TableState state = term.state();
+            expire(state, nextHorizon(state, retention, furthestHorizon), nextVoidBefore(state, retention), effort);
+        } finally {
+            ages.passOnIfDue();
+        }
+    }
+
+    private long nextHorizon(TableState state, Retention retention, long furthest) {
+        long byStamps =
                 lastDurableFor(retention.instantSeconds(), state::lastStampedBy).orElse(0L);
+        long oldEnough = ages.lastOlderThan(retention.instantSeconds(), Math.min(byStamps, furthest));
         // A horizon is always an event, so that a read by time finds one.
-        Long event = state.history().floorKey(Math.min(oldEnough, furthestHorizon));
-        long horizon = event == null ? state.horizon() : event;
-        long voidBefore = lastDurableFor(retention.requestSeconds(), state.ledger()::lastMarkBy)
-                .orElse(state.ledger().voidBefore());
+        Long event = state.history().floorKey(new Replacements(term.node(), state).limit(oldEnough));
+        return event == null ? state.horizon() : event;
+    }
+
+    private long nextVoidBefore(TableState state, Retention retention) {
+        long byStamps = lastDurableFor(retention.requestSeconds(), state.ledger()::lastMarkBy)
+                .orElse(0L);
+        Long mark = state.ledger().marks().floorKey(ages.lastOlderThan(retention.requestSeconds(), byStamps));
+        return mark == null ? state.ledger().voidBefore() : mark;
+    }
+
+    private void expire(TableState state, long horizon, long voidBefore, Effort effort) {
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= horizon)
                 .map(DataFile::id)
@@ -140,33 +161,48 @@ public final class Cleanup {
 
     private Doomed mark(TableState state, List<String> incoming, Effort effort) {
         Garbage garbage = new Garbage(state);
-        Stream<String> listed = Stream.of(
-                        listUploads(state, effort),
-                        listings.of(state, state.paths().work(), effort),
-                        listings.of(state, state.paths().plans(), effort),
-                        listings.of(state, state.paths().iceberg(), effort))
-                .flatMap(List::stream);
+        List<String> uploads = listUploads(state, effort);
+        List<String> work = listings.of(state, state.paths().work(), effort);
+        List<String> plans = listings.of(state, state.paths().plans(), effort);
+        List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
+        Set<String> oldCopies = oldCopiesOfRows(state, plans);
         return new Doomed(
                 state.instant(),
-                Stream.concat(listed, incoming.stream())
-                        .filter(location -> garbage.includes(location)
-                                || PlanObjects.tooOld(
-                                        state, location, term.scheduler().nowMillis()))
+                Stream.of(uploads, work, plans, iceberg, incoming)
+                        .flatMap(List::stream)
+                        .filter(location -> garbage.includes(location) || oldCopies.contains(location))
                         .toList());
     }
 
-    public void sweep(Doomed doomed, Effort effort) {
+    /** A copy's name has the time of its planner's clock, so it must also have been there for as long as a query may run. */
+    private Set<String> oldCopiesOfRows(TableState state, List<String> plans) {
+        long seconds = Math.min(state.header().retention().instantSeconds(), LONGEST_WATCH_OF_A_COPY.toSeconds());
+        return term
+                .node()
+                .ages()
+                .of(state.id())
+                .copiesOfRows()
+                .olderThan(Duration.ofSeconds(seconds), plans.stream())
+                .stream()
+                .filter(location ->
+                        PlanObjects.tooOld(state, location, term.scheduler().nowMillis()))
+                .collect(Collectors.toSet());
+    }
+
+    /** It takes no worker: these objects are garbage only in this server's store, and a worker may have another. */
+    public void sweep(Doomed doomed) {
         if (doomed.locations().isEmpty()) {
             return;
         }
         // A job that began earlier works on an earlier state, which may still name these objects.
         term.awaitCondition(
                 () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
-        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
-            TaskGroup tasks = new TaskGroup(Lane.UPKEEP, true);
-            job.awaitAll(Groups.ofSize(doomed.locations(), OBJECTS_PER_TASK).stream()
-                    .map(group -> job.run(new DeleteObjects(group), tasks))
-                    .toList());
-        }
+        term.scheduler().map(Groups.ofSize(doomed.locations(), OBJECTS_PER_REQUEST), PARALLEL_DELETES, group -> {
+            if (!term.lifetime().alive()) {
+                throw Term.ended();
+            }
+            term.node().store().delete(group);
+            return group;
+        });
     }
 }

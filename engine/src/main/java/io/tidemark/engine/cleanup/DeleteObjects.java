@@ -4,7 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import java.util.List;
 
-/** Deletes objects that no state can name again. */
+/** Deletes objects that no state can name again. Only sequencers of 0.3.0 and earlier send it. */
 public record DeleteObjects(List<String> locations) implements Task<Integer> {
     @Override
     public Integer run(NodeContext node) {

@@ -143,7 +143,7 @@ public final class TableJobs {
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
-        cleanup.sweep(cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort)), effort);
+        cleanup.sweep(cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort)));
         if (effort != Effort.BACKGROUND) {
             cleanRounds.run(checkpoints::replaceLog);
         }
@@ -217,7 +217,7 @@ public final class TableJobs {
     private void sweepInherited(TableState first) {
         Lifetime lifetime = term.lifetime();
         Duration pause = cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR);
-        Runnable sweep = () -> cleanup.sweep(cleanup.markAsOf(first), Effort.BACKGROUND);
+        Runnable sweep = () -> cleanup.sweep(cleanup.markAsOf(first));
         while (lifetime.pause(pause) && !lifetime.attempt("Cleaning table " + first.name(), sweep)) {
             pause = cleanInterval();
         }

@@ -53,6 +53,11 @@ public record TablePaths(String tableId) implements Origin {
         return root() + "released/";
     }
 
+    /** Notes of how old the table's instants are. */
+    public String ages() {
+        return root() + "ages/";
+    }
+
     /** The start of every name that is written under one pin, before it gets its {@link HashPrefix} tag. */
     public String workPrefix(long pin) {
         return work() + pin + "-";

@@ -48,6 +48,7 @@ public final class Oracle implements StoreWatcher {
     private final Auditor auditor;
     private final RecordPaths paths;
     private final RowCopies copies;
+    private final Retentions retentions;
     private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
@@ -67,6 +68,7 @@ public final class Oracle implements StoreWatcher {
         this.auditor = new Auditor(world, objects, auditCache, model, sabotaged::contains);
         this.paths = new RecordPaths(world);
         this.copies = new RowCopies(objects);
+        this.retentions = new Retentions(world);
     }
 
     public void follow(ModelSource followed) {
@@ -103,6 +105,11 @@ public final class Oracle implements StoreWatcher {
 
     public void allowToFail(long index) {
         mayFail.add(index);
+    }
+
+    /** From now on, a round of cleanup may keep instants for only this long. */
+    public void allowRetention(long seconds) {
+        retentions.allow(seconds);
     }
 
     /** Loses an object behind the product's back. */
@@ -194,6 +201,8 @@ public final class Oracle implements StoreWatcher {
                 .map(ObjectInfo::location)
                 .filter(location -> !neededAt(state().instant()).contains(location))
                 .filter(location -> !location.startsWith(state().paths().released()))
+                .filter(location -> state().header().dropped()
+                        || !location.startsWith(state().paths().ages()))
                 .filter(location -> !isStatisticsOfItsFiles(location))
                 .toList();
     }
@@ -288,6 +297,7 @@ public final class Oracle implements StoreWatcher {
                     () -> "A build failed for no reason: " + failed.reason());
         }
         StateInvariants.check(before, after);
+        retentions.check(before, change, after);
         Set<String> alreadyChecked = neededAt(before.instant());
         for (String location : neededAt(after.instant())) {
             Violation.unless(

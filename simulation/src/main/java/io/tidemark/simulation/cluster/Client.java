@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AbortIndex;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
@@ -87,6 +88,10 @@ public final class Client {
         return process;
     }
 
+    public ObjectStore store() {
+        return store;
+    }
+
     public Oracle oracle() {
         return oracle;
     }
@@ -144,6 +149,8 @@ public final class Client {
     public long execute(Command command) {
         if (command instanceof AbortIndex abort) {
             oracle.allowToFail(abort.index());
+        } else if (command instanceof Clean clean && clean.retainSeconds() instanceof Long seconds) {
+            oracle.allowRetention(seconds);
         }
         long instant = ask(
                 command.getClass().getSimpleName(),

@@ -1,0 +1,52 @@
+package io.tidemark.simulation.check;
+
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks by the world's true time that cleanup shortens no retention. */
+final class Retentions {
+    private final World world;
+    /** By instant. */
+    private final List<Long> landedNanos = new ArrayList<>();
+
+    private long shortestAskedSeconds = Long.MAX_VALUE;
+
+    Retentions(World world) {
+        this.world = world;
+    }
+
+    void allow(long seconds) {
+        shortestAskedSeconds = Math.min(shortestAskedSeconds, seconds);
+    }
+
+    void check(TableState before, Change change, TableState after) {
+        while (landedNanos.size() <= after.instant()) {
+            landedNanos.add(world.nanos());
+        }
+        if (!(change instanceof Cleaned)) {
+            return;
+        }
+        Retention retention = after.header().retention();
+        // A followed table's instants also go with its source's snapshots.
+        if (after.horizon() > before.horizon() && after.following() == null) {
+            requireAge(after.horizon(), Math.min(retention.instantSeconds(), shortestAskedSeconds), "The instants");
+        }
+        if (after.ledger().voidBefore() > before.ledger().voidBefore()) {
+            requireAge(after.ledger().voidBefore(), retention.requestSeconds(), "The requests");
+        }
+    }
+
+    private void requireAge(long instant, long seconds, String what) {
+        Duration age = Duration.ofNanos(world.nanos() - landedNanos.get((int) instant));
+        Violation.unless(
+                age.toSeconds() >= seconds,
+                () -> what + " before " + instant + " expired after " + age + ", and are kept for " + seconds + " s");
+    }
+}
