@@ -3,19 +3,32 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.Read;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.MetadataTableUtils;
+import org.apache.iceberg.Scan;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -125,6 +138,102 @@ class IncrementalReadTest {
         }
     }
 
+    @Test
+    void aTimeBeforeTheListedCommitsDoesNotPassForOneBeforeTheFirst() throws IOException {
+        try (RESTCatalog usual = connect("");
+                RESTCatalog streams = connect("streams")) {
+            long time = load(streams, "large").snapshot(INSTANTS.get(4)).timestampMillis();
+            assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(load(usual, "large"), time))
+                    .hasMessageContaining("Cannot find snapshot older than");
+        }
+    }
+
+    @Test
+    void aReaderThatStartsAtACommitWithNoManifestsFails() throws IOException {
+        try (RESTCatalog catalog = connect("writers")) {
+            Table table = load(catalog, "large");
+            for (long start : INSTANTS.subList(COMMITS - 2, COMMITS)) {
+                assertThatThrownBy(() -> files(table.newIncrementalAppendScan()
+                                .fromSnapshotInclusive(start)
+                                .toSnapshot(start)))
+                        .hasStackTraceContaining("no-manifests-here");
+                assertThatThrownBy(() -> files(table.newIncrementalChangelogScan()
+                                .fromSnapshotInclusive(start)
+                                .toSnapshot(start)))
+                        .hasStackTraceContaining("no-manifests-here");
+            }
+        }
+    }
+
+    @Test
+    void aChangedFileFailsTheReadersOfItsOwnCommitAndOfTheWholeTable() throws IOException {
+        var own = create("touched", List.of());
+        own.writer().write("first", rows(1)).instantOrThrow();
+        Path file = Files.createDirectories(folder.resolve("lake")).resolve("touched.parquet");
+        try (var download = own.download(Read.latest(), "application/vnd.apache.parquet");
+                var output = Files.newOutputStream(file)) {
+            download.transferTo(output);
+        }
+        long registered =
+                own.register("second", List.of(file.toUri().toString())).instantOrThrow();
+        own.writer().write("third", rows(3)).instantOrThrow();
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+        try (RESTCatalog catalog = connect("streams")) {
+            Table table = load(catalog, "touched");
+            assertThatThrownBy(() -> files(table.newIncrementalChangelogScan()))
+                    .hasStackTraceContaining("changed-or-missing--touched.parquet");
+            assertThatThrownBy(() -> files(table.newScan())).hasStackTraceContaining("changed-or-missing");
+            assertThat(files(table.newIncrementalChangelogScan().fromSnapshotExclusive(registered)))
+                    .containsExactly(3L);
+        }
+    }
+
+    @Test
+    void aReaderThatStartsAtATimeGetsAllTheCommitsThatShareIt() throws IOException {
+        var own = create("together", List.of());
+        Map<Long, Long> times = new TreeMap<>();
+        while (Set.copyOf(times.values()).size() == times.size()) {
+            List<String> parts = IntStream.range(0, 30)
+                    .mapToObj(_ -> own.writer().prepare(rows(1)))
+                    .toList();
+            try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+                parts.forEach(part ->
+                        writers.execute(() -> own.commit(UUID.randomUUID().toString(), List.of(part))));
+            }
+            own.timeline(1000).stream()
+                    .filter(event -> event.kind().equals("commit"))
+                    .forEach(event -> times.put(
+                            event.instant(), Instant.parse(event.time()).toEpochMilli()));
+        }
+        try (RESTCatalog catalog = connect("streams")) {
+            Table table = load(catalog, "together");
+            assertThat(table.snapshots()).hasSize(times.size()).allSatisfy(snapshot -> {
+                assertThat(SnapshotUtil.oldestAncestorAfter(table, snapshot.timestampMillis()))
+                        .isEqualTo(snapshot);
+                assertThat(SnapshotUtil.oldestAncestorAfter(table, times.get(snapshot.sequenceNumber()))
+                                .sequenceNumber())
+                        .isLessThanOrEqualTo(snapshot.sequenceNumber());
+            });
+        }
+    }
+
+    @Test
+    void theDeleteFilesOfATableWithNoManifestsAreAnErrorAndNotNone() throws IOException {
+        var writer = create("large_keyed", List.of("id")).writer();
+        writer.write("first", rows(70_000)).instantOrThrow();
+        writer.write("second", rows(1)).instantOrThrow();
+        try (RESTCatalog catalog = connect("writers")) {
+            Table deleteFiles = MetadataTableUtils.createMetadataTableInstance(
+                    load(catalog, "large_keyed"), MetadataTableType.DELETE_FILES);
+            assertThatThrownBy(() -> deleteFiles
+                            .newScan()
+                            .planFiles()
+                            .forEach(task -> task.asDataTask().rows().forEach(_ -> {})))
+                    .hasStackTraceContaining("no-manifests-here");
+        }
+    }
+
     private static io.tidemark.client.Table create(String name, List<String> key) {
         return cluster.client.createTable(name, List.of(new ColumnDefinition("id", "int", true)), key, null);
     }
@@ -149,10 +258,11 @@ class IncrementalReadTest {
         return LongStream.rangeClosed(first, last).boxed().toList();
     }
 
-    private static List<Long> files(IncrementalAppendScan scan) throws IOException {
+    private static List<Long> files(Scan<?, ?, ?> scan) throws IOException {
         List<Long> rowCounts = new ArrayList<>();
         try (var tasks = scan.planFiles()) {
-            tasks.forEach(task -> rowCounts.add(task.file().recordCount()));
+            tasks.forEach(
+                    task -> rowCounts.add(((ContentScanTask<?>) task).file().recordCount()));
         }
         return rowCounts.stream().sorted().toList();
     }

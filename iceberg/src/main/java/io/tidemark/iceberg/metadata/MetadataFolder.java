@@ -9,6 +9,7 @@ import io.tidemark.store.OwnObject;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +53,8 @@ public final class MetadataFolder {
         SortedMap<String, RoaringBitmap> sorted = new TreeMap<>(Comparators.charSequences());
         sorted.putAll(deadByPath);
         StringBuilder content = new StringBuilder();
-        sorted.forEach((path, dead) ->
-                content.append(path).append('\n').append(dead.getCardinality()).append('\n'));
+        // A path can pass to another file, whose dead rows are as many but in other places.
+        sorted.forEach((path, dead) -> content.append(path).append(Arrays.toString(dead.toArray())));
         String name = "deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet";
         return FileMetadata.deleteFileBuilder(view.spec(first.specId()))
                 .ofPositionDeletes()
@@ -71,7 +72,12 @@ public final class MetadataFolder {
         StringBuilder content =
                 new StringBuilder().append(manifest.snapshotId()).append(manifest.added());
         manifest.entries()
-                .forEach(entry -> content.append('\n').append(entry.file().location()));
+                .forEach(entry -> content.append('\n')
+                        .append(List.of(
+                                entry.file().location(),
+                                entry.sequenceNumber(),
+                                entry.file().fileSizeInBytes(),
+                                entry.file().recordCount())));
         String name = "manifest-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
         return manifest.storedAt(path(name), ensure(name, manifest::encode));
     }

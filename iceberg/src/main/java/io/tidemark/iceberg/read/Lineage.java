@@ -24,13 +24,17 @@ final class Lineage {
     private static final String UNLISTED =
             "earlier-commits-are-not-listed--start-later-or-set-the-catalog-option-warehouse-to-streams.avro";
     private static final String NOT_AN_APPEND = "incremental-reads-cannot-pass-an-upsert-or-a-delete.avro";
-    private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-streams.avro";
+
+    /** The parent of a cut chain. Without one, a time before the cut would pass for one before the table's first commit. */
+    private static final long UNLISTED_ID = Long.MAX_VALUE;
 
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
     private final List<Listed> chain = new ArrayList<>();
+    private final SnapshotTimes times = new SnapshotTimes();
     private boolean begun;
+    private boolean cut;
 
     Lineage(TableState state, MetadataFolder folder, Audience audience) {
         this.state = state;
@@ -38,62 +42,70 @@ final class Lineage {
         this.barriers = audience.history() != Audience.History.NOT_READ;
     }
 
-    /** @param namesAddedFiles whether the list has the files that the snapshot added, or fails whoever asks for them */
-    void add(Snapshot snapshot, String manifestList, boolean namesAddedFiles) {
-        Map<String, String> summary = summaryOf(snapshot);
-        boolean afterGap = !begun && snapshot.parentId() != 0;
+    void add(Snapshot snapshot, String manifestList) {
+        if (!begun) {
+            times.startBefore(snapshot, state.snapshots());
+        }
+        // A reader that starts from any time after the real parent's is not stopped by a barrier.
+        long parentMillis = times.latest();
+        Map<String, String> summary = summaryOf(state, snapshot);
+        cut |= !begun && snapshot.parentId() != 0;
+        boolean afterGap = cut && !begun;
         begun = true;
         if (afterGap) {
-            addWritersBefore(snapshot);
+            addWritersBefore(snapshot, parentMillis);
         }
         if (DataOperations.OVERWRITE.equals(summary.get(OPERATION))) {
-            addBarrierBefore(snapshot, NOT_AN_APPEND);
+            addBarrierBefore(snapshot, parentMillis, NOT_AN_APPEND);
         } else if (afterGap) {
-            addBarrierBefore(snapshot, UNLISTED);
-        } else if (!namesAddedFiles && !snapshot.compaction()) {
-            addBarrierBefore(snapshot, NO_MANIFESTS);
+            addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(snapshot.parentId()) : lastId();
-        chain.add(new Listed(snapshot.id(), parent, snapshot.instant(), snapshot.timeMillis(), summary, manifestList));
+        chain.add(new Listed(snapshot.id(), parent, snapshot.instant(), times.next(snapshot), summary, manifestList));
     }
 
     List<Listed> snapshots() {
         return chain;
     }
 
-    /** A writer that restores walks up the chain to its own last summary. */
-    private void addWritersBefore(Snapshot oldest) {
+    /** Whether incremental readers take rows from the snapshot. */
+    static boolean isAppend(TableState state, Snapshot snapshot) {
+        return DataOperations.APPEND.equals(summaryOf(state, snapshot).get(OPERATION));
+    }
+
+    /**
+     * A writer that restores walks up the chain to its own last summary. These stand at the time of the cut, since a span
+     * of time between two of them would seem to have no commits.
+     */
+    private void addWritersBefore(Snapshot oldest, long cutMillis) {
         for (Snapshot last : state.ledger().writers().oldestFirst()) {
             if (last.instant() < oldest.instant()) {
-                addUnreadable(last.id(), last.instant(), last.timeMillis(), summaryOf(last), UNLISTED);
+                addUnreadable(last.id(), last.instant(), cutMillis, summaryOf(state, last), UNLISTED);
             }
         }
     }
 
-    private void addBarrierBefore(Snapshot snapshot, String reason) {
+    private void addBarrierBefore(Snapshot snapshot, long timeMillis, String reason) {
         if (barriers) {
-            // A reader that starts from any time after the real parent's is not stopped.
-            Map.Entry<Long, Snapshot> parent = state.snapshots().lowerEntry(snapshot.instant());
             addUnreadable(
                     Long.MAX_VALUE - snapshot.instant(),
                     snapshot.instant() - 1,
-                    parent == null
-                            ? snapshot.timeMillis() - 1
-                            : parent.getValue().timeMillis(),
+                    timeMillis,
                     Map.of(OPERATION, DataOperations.APPEND, "tidemark.barrier", "true"),
                     reason);
         }
     }
 
     private void addUnreadable(long id, long instant, long timeMillis, Map<String, String> summary, String reason) {
-        chain.add(new Listed(id, lastId(), instant, timeMillis, summary, folder.path(reason), false));
+        Long parent = chain.isEmpty() && cut ? Long.valueOf(UNLISTED_ID) : lastId();
+        chain.add(new Listed(id, parent, instant, timeMillis, summary, folder.path(reason), false));
     }
 
     private @Nullable Long lastId() {
         return chain.isEmpty() ? null : chain.getLast().id();
     }
 
-    private Map<String, String> summaryOf(Snapshot snapshot) {
+    private static Map<String, String> summaryOf(TableState state, Snapshot snapshot) {
         Map<String, String> summary = new HashMap<>();
         // Incremental readers take an append to add rows and nothing else, which an upsert does not promise.
         String write = state.schema().keyed() ? DataOperations.OVERWRITE : DataOperations.APPEND;

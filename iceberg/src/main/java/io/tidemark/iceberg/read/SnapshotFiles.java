@@ -17,8 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
@@ -30,8 +28,6 @@ final class SnapshotFiles {
     /** Bounds the dead positions that are held at once, and the size of a manifest or a page of a plan. */
     static final int BATCH_FILES = 512;
 
-    private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
-    private static final long NO_SNAPSHOT = 0;
     private static final int PARALLEL_WRITES = 16;
 
     // A client with no cache reads a shared delete file again for each data file, so it stays small.
@@ -137,60 +133,22 @@ final class SnapshotFiles {
         return context.scheduler().map(files, PARALLEL_WRITES, file -> describe(file, deadOf(file, dead)));
     }
 
-    /** Writes the snapshot's ordinary manifests unless they exist, and returns the path of their list. */
-    String manifestList(List<DataFile> unsound) {
-        return listOf(
-                "files",
-                unsound.stream().filter(file -> file.visibleAt(snapshot.instant())),
-                () -> manifestsOfBlocks(table.state().filesAt(snapshot.instant()), this::manifestsOf));
+    boolean anyMisread(List<DataFile> files) {
+        return !misread(files.stream()).isEmpty();
     }
 
-    /** A list with only the files that the snapshot added, which is all that an incremental reader opens. */
-    String addedList(List<DataFile> unsound) {
-        return listOf("added", unsound.stream().filter(file -> file.addedAt() == snapshot.instant()), () -> {
-            Stream<DataFile> added = table.state().files().addedAt(snapshot.instant()).stream();
-            return Stream.concat(
-                            manifestsOfBlocks(added, block -> writeManifests(block, Map.of())).stream(),
-                            missingManifest(NO_MANIFESTS, NO_SNAPSHOT).stream())
-                    .toList();
-        });
+    /** @param withDeletes whether to list their dead rows too */
+    List<Manifest.Stored> manifestsOf(List<DataFile> files, boolean withDeletes) {
+        // Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests.
+        Map<Long, List<DataFile>> blocks = files.stream()
+                .collect(Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
+        return blocks.values().stream()
+                .map(block -> withDeletes ? manifestsOfBlock(block) : writeManifests(block, Map.of()))
+                .flatMap(List::stream)
+                .toList();
     }
 
-    /** The list of a snapshot whose manifests are not written. An incremental reader would find nothing in it. */
-    String placeholderList() {
-        return folder.manifestList("planned-on-the-server.avro", () -> missingManifest(NO_MANIFESTS, NO_SNAPSHOT));
-    }
-
-    private String listOf(String kind, Stream<DataFile> unsound, Supplier<List<Manifest.Stored>> manifests) {
-        return unsound.findFirst()
-                .map(file -> folder.manifestList(
-                        "unsound-" + file.id() + "-" + snapshot.instant() + ".avro",
-                        () -> missingManifest(HandedFiles.manifestNameFor(file), snapshot.id())))
-                .orElseGet(() -> folder.manifestList(kind + "-" + snapshot.instant() + ".avro", manifests));
-    }
-
-    /** Blocks of ids stay the same from one snapshot to the next, and so do most of their manifests. */
-    private List<Manifest.Stored> manifestsOfBlocks(
-            Stream<DataFile> files, Function<List<DataFile>, List<Manifest.Stored>> manifests) {
-        Map<Long, List<DataFile>> blocks = files.collect(
-                Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
-        if (!misread(blocks.values().stream().flatMap(List::stream)).isEmpty()) {
-            return missingManifest("some-files-would-be-misread--run-tidemark-compact--purge.avro", snapshot.id());
-        }
-        return blocks.values().stream().map(manifests).flatMap(List::stream).toList();
-    }
-
-    /**
-     * A writer can append to a list with a manifest that does not exist. A reader fails on a name that says what to do,
-     * and so cannot see wrong rows. An incremental reader opens it only if it is of a snapshot in its range.
-     */
-    private List<Manifest.Stored> missingManifest(String name, long snapshotId) {
-        String path = folder.path(name);
-        Manifest.Entry entry = new Manifest.Entry(table.iceberg().dataFile(path, 1, 1, Map.of()), 1);
-        return List.of(new Manifest(table.iceberg().spec(0), snapshotId, false, List.of(entry)).storedAt(path, 1));
-    }
-
-    private List<Manifest.Stored> manifestsOf(List<DataFile> block) {
+    private List<Manifest.Stored> manifestsOfBlock(List<DataFile> block) {
         Map<Long, RoaringBitmap> dead = deadPositions(block);
         BlockKey key = new BlockKey(
                 table.state().paths(),

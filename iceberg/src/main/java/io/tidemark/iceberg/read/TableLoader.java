@@ -74,18 +74,23 @@ public final class TableLoader {
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
                 .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        Map<Long, String> lists = writeLists(table, whole, addedOnly);
+        boolean deletes = ManifestLists.mayHaveDeletes(table.state());
+        Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, deletes);
+        Map<Long, String> lists = writeLists(table.state(), listsOf, whole, addedOnly);
 
-        long updated = table.current().map(Snapshot::timeMillis).orElse(0L);
-        MetadataFolder folder = SnapshotFiles.folderOf(context, table, updated);
+        MetadataFolder folder = SnapshotFiles.folderOf(
+                context, table, table.current().map(Snapshot::timeMillis).orElse(0L));
         Lineage lineage = new Lineage(table.state(), folder, audience);
+        boolean incremental = audience.history() != Audience.History.NOT_READ;
         for (Snapshot snapshot : snapshots) {
-            String own = lists.get(snapshot.instant());
             lineage.add(
                     snapshot,
-                    own != null ? own : new SnapshotFiles(context, table, snapshot).placeholderList(),
-                    own != null);
+                    lists.computeIfAbsent(
+                            snapshot.instant(),
+                            _ -> listsOf.apply(snapshot)
+                                    .placeholder(incremental, snapshot.equals(snapshots.getLast()))));
         }
+        long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
         JsonNode metadata = metadata(table.state().header(), updated, lineage.snapshots());
         byte[] json = Json.bytes(metadata);
         // Clients notice a change by this location, and only those that read manifests ever open it.
@@ -102,31 +107,26 @@ public final class TableLoader {
     }
 
     /** Returns the lists' paths by instant. */
-    private Map<Long, String> writeLists(CatalogTable table, List<Snapshot> whole, List<Snapshot> addedOnly) {
-        TableState state = table.state();
+    private Map<Long, String> writeLists(
+            TableState state,
+            Function<Snapshot, ManifestLists> listsOf,
+            List<Snapshot> whole,
+            List<Snapshot> addedOnly) {
         List<DataFile> unsound = new HandedFiles(context)
                 .unsoundAmong(
                         whole.isEmpty()
                                 ? addedOnly.stream().flatMap(added -> state.files().addedAt(added.instant()).stream())
                                 : state.files().byId().values().stream());
         Map<Long, String> lists = new HashMap<>();
-        write(table, whole, PARALLEL_SNAPSHOTS, files -> files.manifestList(unsound), lists);
-        write(table, addedOnly, PARALLEL_ADDED_LISTS, files -> files.addedList(unsound), lists);
+        write(whole, PARALLEL_SNAPSHOTS, listsOf.andThen(writer -> writer.whole(unsound)), lists);
+        write(addedOnly, PARALLEL_ADDED_LISTS, listsOf.andThen(writer -> writer.added(unsound)), lists);
         return lists;
     }
 
     private void write(
-            CatalogTable table,
-            List<Snapshot> snapshots,
-            int parallel,
-            Function<SnapshotFiles, String> list,
-            Map<Long, String> into) {
+            List<Snapshot> snapshots, int parallel, Function<Snapshot, String> list, Map<Long, String> into) {
         context.scheduler()
-                .map(
-                        snapshots,
-                        parallel,
-                        snapshot ->
-                                Map.entry(snapshot.instant(), list.apply(new SnapshotFiles(context, table, snapshot))))
+                .map(snapshots, parallel, snapshot -> Map.entry(snapshot.instant(), list.apply(snapshot)))
                 .forEach(written -> into.put(written.getKey(), written.getValue()));
     }
 
