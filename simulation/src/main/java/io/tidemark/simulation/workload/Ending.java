@@ -6,6 +6,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Losses;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.DataFile;
@@ -52,6 +53,7 @@ final class Ending {
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
+        new Losses(cluster, client).tryOne();
     }
 
     private void awaitNoGarbage() {

@@ -46,9 +46,13 @@ public final class Catalog {
 
     /** Returns whether the name and generation now belong to this entry's table. */
     public boolean claim(Entry entry) {
-        String location = String.format(Locale.ROOT, "%s%s/%010d", FOLDER, entry.name(), entry.generation());
+        String location = locationOf(entry.name(), entry.generation());
         return store.putIfAbsent(location, ENTRY.encode(entry))
                 || read(location).equals(entry);
+    }
+
+    public static String locationOf(String name, int generation) {
+        return String.format(Locale.ROOT, "%s%s/%010d", FOLDER, name, generation);
     }
 
     private Entry read(String location) {

@@ -3,7 +3,9 @@ package io.tidemark.timeline.log;
 import com.github.luben.zstd.Zstd;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.WholeObjects;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +48,15 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
             cutter.endPart();
         }
         return cutter.names;
+    }
+
+    /** The log is trimmed on the strength of a checkpoint, so a reply to its put is not enough. */
+    static void putWhole(ObjectStore store, String location, byte[] bytes) {
+        // Another writer may have cut the same head in other slices.
+        long leastBytes = store.putIfAbsent(location, bytes) ? bytes.length : 1;
+        WholeObjects.flaw(store, location, leastBytes).ifPresent(flaw -> {
+            throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + flaw);
+        });
     }
 
     <T> T read(List<String> names, StoredForm<T> form) {
@@ -101,7 +112,7 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
         void endPart() {
             byte[] sealed = PART.seal(frame());
             names.add(prefix + "-" + names.size() + "-" + checksumOf(sealed));
-            store.putIfAbsent(locations.apply(names.getLast()), sealed);
+            putWhole(store, locations.apply(names.getLast()), sealed);
             written.accept(sealed.length);
             plain.reset();
         }

@@ -6,12 +6,18 @@ import java.util.List;
 
 /**
  * The names of the tables that exist, as {@code catalog/@tables/NAME@TABLE}, so that a listing opens no table and meets no
- * dropped one. Only listings rest on it: the {@link Catalog} and a table's log decide what a name means.
+ * dropped one. The {@link Catalog} and a table's log decide what a name means, but this shows if the catalog has lost an entry.
  */
 public final class LiveNames {
     private static final String FOLDER = "catalog/@tables/";
     private static final String COMPLETE = "catalog/@complete/tables";
     private static final byte[] EMPTY = new Envelope("TMLN", 1).seal(new byte[0]);
+
+    public record Entry(String name, String tableId) {
+        public String location() {
+            return LiveNames.location(name, tableId);
+        }
+    }
 
     private final ObjectStore store;
 
@@ -20,11 +26,14 @@ public final class LiveNames {
     }
 
     public List<String> list() {
+        return entries().stream().map(Entry::name).distinct().sorted().toList();
+    }
+
+    /** That of a dropped table may linger. */
+    public List<Entry> entries() {
         return store.list(FOLDER, Integer.MAX_VALUE).stream()
-                .map(entry -> entry.location()
-                        .substring(FOLDER.length(), entry.location().indexOf('@', FOLDER.length())))
-                .distinct()
-                .sorted()
+                .map(object -> object.location().substring(FOLDER.length()).split("@", 2))
+                .map(words -> new Entry(words[0], words[1]))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -21,10 +22,12 @@ public final class Namespaces {
 
     private final ObjectStore store;
     private final Scheduler scheduler;
+    private final Witness witness;
 
     public Namespaces(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
+        this.witness = new Witness(store, "@namespaces");
     }
 
     public TreePMap<String, TreePMap<String, String>> all() {
@@ -44,16 +47,24 @@ public final class Namespaces {
             String location = FOLDER + TableLog.countdown(after.generation());
             if (store.putIfAbsent(location, VERSION.encode(after))
                     || read(location).token().equals(after.token())) {
+                witness.note(after.generation());
                 return before.byName();
             }
         }
     }
 
     private Version latest() {
-        return store.list(FOLDER, 1).stream()
+        long witnessed = witness.highest();
+        Version latest = store.list(FOLDER, 1).stream()
                 .map(found -> read(found.location()))
                 .findFirst()
                 .orElse(new Version(0, "", TreePMap.empty()));
+        if (latest.generation() < witnessed) {
+            throw new DamagedObjectException(
+                    FOLDER + TableLog.countdown(witnessed),
+                    "it is missing. Restore it, or give up its change by deleting " + witness.folder());
+        }
+        return latest;
     }
 
     private Version read(String location) {

@@ -70,9 +70,11 @@ public final class Sequencer implements AutoCloseable {
     private final long startMillis;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Signal changes = new Signal();
+    private final WitnessWriter witness;
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
+    private OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile Head head;
     private volatile long longestWriteMillis;
     private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
@@ -83,6 +85,7 @@ public final class Sequencer implements AutoCloseable {
         this.head = head;
         this.inheritedInstant = head.state().instant();
         this.startMillis = scheduler.nowMillis();
+        this.witness = new WitnessWriter(timeline.log(), scheduler, ended);
     }
 
     /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
@@ -251,15 +254,26 @@ public final class Sequencer implements AutoCloseable {
         TableLog log = timeline.log();
         long slot = head.slot() + 1;
         byte[] bytes = encoded == null ? TableLog.encode(batch) : TableLog.encode(batch, encoded);
+        long putNanos = scheduler.nanoTime();
         // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
         boolean won = persistently(() -> firstAnswer(
                 PUT_LIMIT.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
                 () -> log.tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
-        if (!won || !persistently(() -> Optional.of(log.trusts(slot)))) {
+        if (!won) {
             return false;
         }
+        Runnable awaitWitness = witness.begin(slot);
+        // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
+        boolean gap = lastPutNanos.isEmpty()
+                || scheduler.since(lastPutNanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
+        if (!persistently(() -> Optional.of(log.trusts(slot)))
+                || (gap && !persistently(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
+            return false;
+        }
+        awaitWitness.run();
+        lastPutNanos = OptionalLong.of(putNanos);
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
         head = new Head(slot, batch.token(), after);
         timeline.advance(head);

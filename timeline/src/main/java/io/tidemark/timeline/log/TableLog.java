@@ -29,12 +29,14 @@ import java.util.stream.Stream;
  * log/TABLE/checkpoints/~N  the head after slot N
  * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
  * log/TABLE/boundaries/~G   the G-th boundary: slots below it may have been deleted, so they prove nothing
+ * witness/TABLE/~N          slot N was written
  * </pre>
  *
  * {@code ~N} counts down, so the newest is listed first. Boundaries are never deleted, so one miss shows that the known
  * one is still the highest.
  */
 public final class TableLog {
+    static final String FOLDER = "log/";
     private static final StoredForm<Batch> BATCH = new StoredForm<>(new Envelope("TMLG", 2), Batch.class);
     private static final StoredForm<Boundary> BOUNDARY = new StoredForm<>(new Envelope("TMBD", 1), Boundary.class);
     private static final long COUNTDOWN_START = 9_999_999_999_999_999L;
@@ -53,6 +55,8 @@ public final class TableLog {
     private final String checkpoints;
     private final String boundaries;
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
+    private final AtomicLong distrustedThrough = new AtomicLong();
+    private final Witness witness;
 
     public TableLog(ObjectStore store, String tableId) {
         this(store, tableId, FeatureLevel.NEWEST);
@@ -65,10 +69,11 @@ public final class TableLog {
         this.slots = folderOf(tableId) + "slots/";
         this.checkpoints = folderOf(tableId) + "checkpoints/";
         this.boundaries = folderOf(tableId) + "boundaries/";
+        this.witness = new Witness(store, tableId);
     }
 
     public static String folderOf(String tableId) {
-        return "log/" + tableId + "/";
+        return FOLDER + tableId + "/";
     }
 
     /** Writes the first slot of a table that nobody else knows of yet. */
@@ -96,7 +101,7 @@ public final class TableLog {
         checkWritable(head.state(), head);
         AtomicLong partBytes = new AtomicLong();
         byte[] bytes = new CheckpointForm(sliceEntries).encode(head, partsOf(head.slot()), partBytes::addAndGet);
-        store.putIfAbsent(checkpoint(head.slot()), bytes);
+        CheckpointParts.putWhole(store, checkpoint(head.slot()), bytes);
         return new Checkpoint(head.slot(), bytes.length + partBytes.get());
     }
 
@@ -125,16 +130,36 @@ public final class TableLog {
 
     /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
     public void trimThrough(long checkpointSlot) {
-        for (Boundary highest = boundary(); highest.firstSlot() <= checkpointSlot; highest = boundary()) {
-            Boundary raised = new Boundary(highest.generation() + 1, checkpointSlot + 1);
-            store.putIfAbsent(boundaryName(raised.generation()), BOUNDARY.encode(raised));
-        }
+        mendLastBoundary(checkpointSlot);
+        raiseBoundaryAbove(checkpointSlot);
         store.delete(listed(slots)
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
+        witness.keepOnlyHighest();
+    }
+
+    /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */
+    private void mendLastBoundary(long checkpointSlot) {
+        distrustCheckpointedSlots(0);
+        Boundary last = boundary();
+        if (last.generation() > 0 && store.stat(boundaryName(last.generation())).isEmpty()) {
+            store.putIfAbsent(boundaryName(last.generation()), BOUNDARY.encode(last));
+        }
+        raiseBoundaryAbove(Math.min(distrustedThrough.get(), checkpointSlot));
+    }
+
+    private void raiseBoundaryAbove(long slot) {
+        for (Boundary highest = boundary(); highest.firstSlot() <= slot; highest = boundary()) {
+            Boundary raised = new Boundary(highest.generation() + 1, slot + 1);
+            store.putIfAbsent(boundaryName(raised.generation()), BOUNDARY.encode(raised));
+        }
+    }
+
+    Witness witness() {
+        return witness;
     }
 
     /** The records in a slot's bytes. */
@@ -216,7 +241,28 @@ public final class TableLog {
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */
     boolean trusts(long slot) {
-        return boundary().firstSlot() <= slot;
+        return distrustedThrough.get() < slot && boundary().firstSlot() <= slot;
+    }
+
+    /**
+     * Finds a trim even if its boundary was lost. It leaves its checkpoint as the oldest, or else, if a deposed sequencer
+     * has added an older one since, as one without its slot.
+     *
+     * @param knownSlot a trim that ends no later than this does not concern the caller
+     */
+    void distrustCheckpointedSlots(long knownSlot) {
+        List<Long> newestFirst = listed(checkpoints)
+                .filter(location -> !location.startsWith(checkpoints + PART))
+                .map(TableLog::slotOf)
+                .toList();
+        newestFirst.stream()
+                .filter(slot -> slot.equals(newestFirst.getLast()) || (slot > knownSlot && !exists(slot)))
+                .findFirst()
+                .ifPresent(slot -> distrustedThrough.accumulateAndGet(slot, Math::max));
+        Boundary known = Objects.requireNonNull(knownBoundary.get());
+        if (known.firstSlot() <= distrustedThrough.get()) {
+            highestBoundary(known);
+        }
     }
 
     MissingObjectException missingSlot(long slot) {
@@ -224,7 +270,8 @@ public final class TableLog {
     }
 
     MissingObjectException missingCheckpoint() {
-        return new MissingObjectException(checkpoint(boundary().firstSlot() - 1));
+        return new MissingObjectException(
+                checkpoint(Math.max(distrustedThrough.get(), boundary().firstSlot() - 1)));
     }
 
     private Boundary boundary() {
@@ -232,8 +279,15 @@ public final class TableLog {
         if (store.stat(boundaryName(known.generation() + 1)).isEmpty()) {
             return known;
         }
-        String highest = store.list(boundaries, 1).getFirst().location();
-        Boundary found = BOUNDARY.decode(store.get(highest), highest);
+        return highestBoundary(known);
+    }
+
+    private Boundary highestBoundary(Boundary known) {
+        Boundary found = store.list(boundaries, 1).stream()
+                .map(highest -> BOUNDARY.decode(store.get(highest.location()), highest.location()))
+                .filter(highest -> highest.generation() > known.generation())
+                .findFirst()
+                .orElse(known);
         knownBoundary.compareAndSet(known, found);
         return found;
     }
@@ -242,7 +296,7 @@ public final class TableLog {
         return store.list(folder, Integer.MAX_VALUE).stream().map(ObjectInfo::location);
     }
 
-    private String slot(long slot) {
+    String slot(long slot) {
         return slots + digits(slot);
     }
 
@@ -255,7 +309,12 @@ public final class TableLog {
     }
 
     private static long slotOf(String checkpointOrPart) {
-        return COUNTDOWN_START - number(checkpointOrPart);
+        return countedDown(checkpointOrPart);
+    }
+
+    /** The number whose {@link #countdown} ends this name. */
+    static long countedDown(String location) {
+        return COUNTDOWN_START - number(location);
     }
 
     private String boundaryName(long generation) {

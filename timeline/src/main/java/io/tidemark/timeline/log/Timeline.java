@@ -39,6 +39,7 @@ public final class Timeline {
     private final TableLog log;
     private final Lookout lookout;
     private final Scheduler scheduler;
+    private final LossCheck losses;
     private final Signal advances = new Signal();
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
@@ -56,6 +57,7 @@ public final class Timeline {
         this.log = log;
         this.lookout = lookout;
         this.scheduler = scheduler;
+        this.losses = new LossCheck(log, scheduler);
     }
 
     public TableLog log() {
@@ -124,6 +126,7 @@ public final class Timeline {
 
     /** As {@link #fresh}, but also makes sure that the end found is not a hole left by a lost slot. */
     public Head freshAndWhole() {
+        losses.beforeFencing();
         Head end = fresh();
         if (log.exists(end.slot() + 2) && fresh().slot() == end.slot()) {
             throw log.missingSlot(end.slot() + 1);
@@ -170,11 +173,20 @@ public final class Timeline {
 
     private void complete(CompletableFuture<Head> confirmation, Supplier<Head> findEnd) {
         try {
+            long startNanos = scheduler.nanoTime();
+            if (head.slot() == 0) {
+                losses.beforeLoading();
+            } else {
+                losses.beforeReading(head);
+            }
             long promised = promisedInstant.get();
+            long promisedSlot = losses.mustReach();
             Head end = findEnd.get();
+            losses.requireReached(end, promisedSlot);
             if (end.state().instant() < promised) {
                 throw log.missingSlot(end.slot() + 1);
             }
+            losses.sawTheEnd(startNanos);
             confirmation.complete(end);
         } catch (RuntimeException | Error e) {
             confirmation.completeExceptionally(e);
@@ -202,11 +214,12 @@ public final class Timeline {
     }
 
     private Head load() {
-        long mustReach = Math.max(1, log.highestListedSlot());
+        long promisedSlot = losses.mustReach();
         Head end = readToEnd(checkpointAfter(Head.START).orElse(Head.START));
-        if (end.slot() < mustReach) {
-            throw log.missingSlot(end.slot() + 1);
+        if (end.slot() == 0) {
+            throw log.missingSlot(1);
         }
+        losses.requireReached(end, promisedSlot);
         return advance(end);
     }
 

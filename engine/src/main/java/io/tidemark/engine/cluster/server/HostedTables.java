@@ -19,13 +19,22 @@ final class HostedTables {
 
     private record Idle(HostedTable table, Duration time) {}
 
+    /** No table rests for more than a day, so a later time came from a clock that was wrong. */
+    private static final Duration IMPOSSIBLE_PAUSE = Duration.ofDays(2);
+
     private final Host host;
+    private final LostEntries lostEntries;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
     private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
     private final Deque<WakeSchedule.Entry> due = new ArrayDeque<>();
 
     HostedTables(Host host) {
         this.host = host;
+        this.lostEntries = new LostEntries(host);
+    }
+
+    LostEntries lostEntries() {
+        return lostEntries;
     }
 
     /** The last table to have this name, which may have been dropped. */
@@ -33,12 +42,20 @@ final class HostedTables {
         return Optional.ofNullable(idsByName.get(name))
                 .map(this::hosted)
                 .filter(table -> !table.watch().recent().header().dropped())
-                .or(() -> host.liveNames().catalog().latest(name).map(entry -> {
-                    HostedTable table = hosted(entry.tableId());
-                    table.watch().recent();
-                    named(name, entry.tableId());
-                    return table;
-                }));
+                .or(() -> findInCatalog(name));
+    }
+
+    private Optional<HostedTable> findInCatalog(String name) {
+        Optional<HostedTable> found = host.liveNames().catalog().latest(name).map(entry -> {
+            HostedTable table = hosted(entry.tableId());
+            table.watch().recent();
+            named(name, entry.tableId());
+            return table;
+        });
+        if (found.isEmpty() || found.get().dropped()) {
+            lostEntries.requireNoneNamed(name);
+        }
+        return found;
     }
 
     /** For a request, which counts as use. */
@@ -76,8 +93,10 @@ final class HostedTables {
     List<HostedTable> readAgenda() {
         host.liveNames().enterOlderTables();
         long now = host.node().scheduler().nowMillis();
-        List<WakeSchedule.Entry> mine = host.wakeSchedule().current().stream()
-                .filter(entry -> entry.dueMillis() <= now)
+        List<WakeSchedule.Entry> agenda = host.wakeSchedule().current();
+        lostEntries.restoreAgenda(agenda);
+        List<WakeSchedule.Entry> mine = agenda.stream()
+                .filter(entry -> entry.dueMillis() <= now || entry.dueMillis() - now > IMPOSSIBLE_PAUSE.toMillis())
                 .filter(entry -> entry.dueMillis() == 0
                         ? host.placement().keeps(entry.tableId())
                         : host.placement().isHome(entry.tableId()))

@@ -17,6 +17,7 @@ import java.util.Optional;
 record TableMaker(Host host, HostedTables tables) {
     FreeName vacancy(String name, Caller caller) {
         FreeName vacancy = new FreeName(nextGeneration(name));
+        tables.lostEntries().requireNoneNamed(name);
         caller.checkWaiting();
         return vacancy;
     }

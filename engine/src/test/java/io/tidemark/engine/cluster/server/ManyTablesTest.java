@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -23,6 +24,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -150,6 +152,57 @@ class ManyTablesTest {
         assertThat(new WakeSchedule(store).current())
                 .extracting(WakeSchedule.Entry::tableId)
                 .contains(kept.id());
+    }
+
+    @Test
+    void aLostCatalogEntryIsNamedAndItsNameIsNotGivenAway() {
+        Server old = startServer("a");
+        create(old, "first");
+        old.dropTable(create(old, "again"), false, Caller.PRESENT);
+        create(old, "again");
+        servers.remove("a").close();
+        Map<String, String> lost =
+                Map.of("first", Catalog.locationOf("first", 0), "again", Catalog.locationOf("again", 1));
+        store.delete(List.copyOf(lost.values()));
+
+        // It is not started, so no visit finds a table by its id.
+        try (Server server = new Server(context(), "b", new ImportPolicy(List.of(), List.of()))) {
+            lost.forEach((name, entry) -> {
+                assertThatThrownBy(() -> server.table(name))
+                        .isInstanceOf(DamagedObjectException.class)
+                        .hasMessageContaining(entry);
+                assertThatThrownBy(() -> create(server, name)).hasMessageContaining(entry);
+            });
+        }
+    }
+
+    @Test
+    void theLingeringNameOfADroppedTableIsNoDamage() {
+        Server server = startServer("a");
+        TableState first = create(server, "t");
+        server.dropTable(first, false, Caller.PRESENT);
+        server.dropTable(create(server, "t"), false, Caller.PRESENT);
+        new LiveNames(store).add("t", first.id());
+
+        assertThat(server.findTable("t")).isEmpty();
+        assertThat(create(server, "t").name()).isEqualTo("t");
+    }
+
+    @Test
+    void aTableIsVisitedThoughItsEntryInTheAgendaIsLostOrYearsAhead() {
+        Server old = new Server(context(), "a", new ImportPolicy(List.of(), List.of()));
+        TableState lost = create(old, "lost");
+        TableState postponed = create(old, "postponed");
+        old.close();
+        WakeSchedule agenda = new WakeSchedule(store);
+        agenda.forget(lost.id());
+        agenda.add(new WakeSchedule.Entry(
+                scheduler.nowMillis() + Duration.ofDays(700).toMillis(), 1, postponed.id()));
+
+        startServer("b");
+
+        eventually(() ->
+                stored(lost).leader().epoch() > 0 && stored(postponed).leader().epoch() > 0);
     }
 
     private static void eventually(Callable<Boolean> condition) {

@@ -1,0 +1,109 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+
+/** A run's last act, since it may leave the table damaged: the store loses one of the objects that say what exists. */
+public final class Losses {
+    /** By then, with no faults, whatever was sent has landed. */
+    private static final Duration SETTLING = Duration.ofSeconds(2);
+
+    private final Cluster cluster;
+    private final Client client;
+    private final TableState table;
+
+    public Losses(Cluster cluster, Client client) {
+        this.cluster = cluster;
+        this.client = client;
+        this.table = cluster.oracle().state();
+    }
+
+    public void tryOne() {
+        if (!table.header().dropped()) {
+            List<Runnable> kinds = List.of(this::loseNewestSlots, this::loseCatalogEntry, this::loseBoundary);
+            cluster.world().dice().oneOf(kinds).run();
+        }
+    }
+
+    private void loseNewestSlots() {
+        List<String> earlier = inLog("slots/");
+        client.process().sleep(SETTLING);
+        stopServers();
+        List<String> slots = inLog("slots/");
+        if (earlier.isEmpty()
+                || !slots.contains(earlier.getLast())
+                || new TableLog(cluster.storeOf(client.process()), table.id()).latestCheckpointSlot()
+                        >= Long.parseLong(earlier.getLast().replaceFirst(".*/", ""))) {
+            return;
+        }
+        slots.subList(slots.indexOf(earlier.getLast()), slots.size()).forEach(cluster.oracle()::sabotage);
+        cluster.servers().forEach(Machine::restart);
+        expectDamage("A log without its newest slots", earlier.getLast(), client::table);
+    }
+
+    private void loseCatalogEntry() {
+        String entry = Catalog.locationOf(table.name(), 0);
+        cluster.oracle().sabotage(entry);
+        expectDamage(
+                "A name whose entry was lost",
+                entry,
+                () -> client.ask(
+                        "create",
+                        (server, host) -> server.createTable(new TableDefinition(
+                                table.name(), table.schema(), table.header().retention()))));
+    }
+
+    private void loseBoundary() {
+        if (cluster.servers().size() < 2) {
+            return;
+        }
+        Machine paused = cluster.servers().getFirst();
+        insist(() -> client.through(paused).table());
+        paused.process().pause();
+        insist(() -> client.through(cluster.servers().getLast()).execute(new Clean(null, false)));
+        client.process().sleep(SETTLING);
+        inLog("boundaries/").stream().limit(1).forEach(cluster.oracle()::sabotage);
+        paused.process().resume();
+        client.process().sleep(SETTLING);
+        insist(() -> client.through(paused).table());
+    }
+
+    private void stopServers() {
+        cluster.servers().forEach(Machine::crash);
+        client.process().sleep(SETTLING);
+    }
+
+    private void expectDamage(String what, String location, Runnable request) {
+        try {
+            insist(request);
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.DAMAGED && e.getMessage().contains(location)) {
+                return;
+            }
+            throw e;
+        }
+        throw new Violation(what + " was taken for whole");
+    }
+
+    private void insist(Runnable request) {
+        client.awaitNone("The cluster stays", () -> Client.succeeds(request) ? List.of() : List.of("unavailable"));
+    }
+
+    private List<String> inLog(String folder) {
+        return cluster
+                .storeOf(client.process())
+                .list(TableLog.folderOf(table.id()) + folder, Integer.MAX_VALUE)
+                .stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+
+/**
+ * Says how far a numbered series of objects has come, since the loss of its newest leaves no gap. The name
+ * {@code witness/SERIES/~N} is the whole entry. It is written only after object N, so it may lag but never leads.
+ */
+public final class Witness {
+    /** In the main store, so that it also outlives a log store that goes back. */
+    private static final String FOLDER = "witness/";
+
+    private static final byte[] EMPTY = new Envelope("TMWT", 1).seal(new byte[0]);
+
+    private final ObjectStore store;
+    private final String folder;
+
+    Witness(ObjectStore store, String series) {
+        this.store = store;
+        this.folder = folderOf(series);
+    }
+
+    public static String folderOf(String series) {
+        return FOLDER + series + "/";
+    }
+
+    String folder() {
+        return folder;
+    }
+
+    void note(long number) {
+        store.putIfAbsent(folder + TableLog.countdown(number), EMPTY);
+    }
+
+    /** Zero for a series that only releases up to 0.3.0 have written. */
+    long highest() {
+        return store.list(folder, 1).stream()
+                .mapToLong(entry -> TableLog.countedDown(entry.location()))
+                .max()
+                .orElse(0);
+    }
+
+    void keepOnlyHighest() {
+        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                .skip(1)
+                .map(ObjectInfo::location)
+                .toList());
+    }
+
+    boolean sharesStoreWith(String otherFolder) {
+        return rootOf(FOLDER).equals(rootOf(otherFolder));
+    }
+
+    private String rootOf(String key) {
+        String uri = store.uriOf(key);
+        return uri.substring(0, uri.length() - key.length());
+    }
+}

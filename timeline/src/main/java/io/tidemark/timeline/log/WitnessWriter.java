@@ -1,0 +1,81 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a log's {@link Witness} up with one sequencer, one put at a time. No commit fails for it. */
+final class WitnessWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+    private static final int ENTRIES_PER_TIDYING = 64;
+
+    private final Witness witness;
+    private final Scheduler scheduler;
+    private final CompletableFuture<?> ended;
+
+    /** A log has a store of its own so that commits do not wait for the main one. */
+    private final boolean awaited;
+
+    private long wanted;
+    private long entries;
+    private boolean writing;
+
+    WitnessWriter(TableLog log, Scheduler scheduler, CompletableFuture<?> ended) {
+        this.witness = log.witness();
+        this.scheduler = scheduler;
+        this.ended = ended;
+        this.awaited = witness.sharesStoreWith(TableLog.FOLDER);
+    }
+
+    /** Starts to note a slot that is stored. Running the result waits for that, unless an earlier put is overdue. */
+    Runnable begin(long slot) {
+        synchronized (this) {
+            wanted = slot;
+            if (writing) {
+                return () -> {};
+            }
+            writing = true;
+        }
+        CompletableFuture<Boolean> tried = new CompletableFuture<>();
+        scheduler.start(() -> catchUp(slot, tried));
+        return awaited ? () -> scheduler.awaitDone(tried, LONGEST_WAIT) : () -> {};
+    }
+
+    private void catchUp(long first, CompletableFuture<Boolean> tried) {
+        long slot = first;
+        boolean more = true;
+        while (more) {
+            boolean noted = attempt(slot);
+            boolean tidy;
+            synchronized (this) {
+                more = wanted > slot || (!noted && !ended.isDone());
+                writing = more;
+                slot = wanted;
+                tidy = noted && ++entries % ENTRIES_PER_TIDYING == 0;
+            }
+            tried.complete(true);
+            if (tidy) {
+                // What this leaves goes with the next, or when the log is trimmed.
+                scheduler.start(witness::keepOnlyHighest);
+            }
+            if (more && !noted) {
+                scheduler.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    private boolean attempt(long slot) {
+        try {
+            witness.note(slot);
+            return true;
+        } catch (TidemarkException e) {
+            LOG.debug("The witness of slot {} is put off: {}", slot, e.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.timeline.log;
+
+import static io.tidemark.timeline.Fixtures.commit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.Fixtures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.pcollections.TreePMap;
+
+/** Slot 1 creates the table and slot 2 is the first fence, so the first commit is in slot 3. */
+class LostObjectsTest {
+    private static final String WITNESS = "witness/t1/";
+
+    private final SystemScheduler threads = new SystemScheduler();
+    private final AtomicLong nanos = new AtomicLong();
+    private final ObjectStore store = new MemoryStore();
+
+    /** Its time passes only when a test says so, and its waits do not run out on a busy machine. */
+    private final Scheduler scheduler = new Scheduler() {
+        @Override
+        public long nowMillis() {
+            return threads.nowMillis();
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos.get();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return threads.random();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return threads.fork(work);
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            return threads.awaitDone(future, timeout.multipliedBy(100));
+        }
+    };
+
+    @BeforeEach
+    void createTable() {
+        new TableLog(store, "t1").create(Fixtures.HEADER, 0);
+    }
+
+    @AfterEach
+    void stop() {
+        threads.close();
+    }
+
+    @Test
+    void theNewestSlotIsMissedUntilItIsBack() {
+        record(lead(store), "a");
+        byte[] lost = store.get(slot(3));
+        store.delete(List.of(slot(3)));
+        Timeline restarted = follower(store);
+
+        assertMisses(slot(3), restarted::fresh);
+        assertThat(restarted.loaded()).isFalse();
+
+        store.put(slot(3), lost);
+        assertThat(restarted.fresh().slot()).isEqualTo(3);
+    }
+
+    @Test
+    void anOperatorCanGiveUpTheLostSlots() {
+        record(lead(store), "a");
+        store.delete(List.of(slot(3)));
+        assertThatThrownBy(follower(store)::fresh).hasMessageContaining(WITNESS);
+
+        lose(WITNESS);
+
+        assertThat(record(lead(store), "b")).isEqualTo(4);
+    }
+
+    @Test
+    void aReaderThatWasAwayMissesSlotsThatItNeverSaw() {
+        Sequencer sequencer = lead(store);
+        Timeline paused = follower(store);
+        paused.fresh();
+        record(sequencer, "a");
+        store.delete(List.of(slot(3)));
+        pause();
+
+        assertMisses(slot(3), paused::fresh);
+    }
+
+    @Test
+    void nobodyTakesOverInAHoleEvenWithNoWitness() {
+        Sequencer sequencer = lead(store);
+        Timeline behind = follower(store);
+        behind.fresh();
+        List.of("a", "b", "c").forEach(file -> record(sequencer, file));
+        store.delete(List.of(slot(3), slot(4)));
+        lose(WITNESS);
+
+        assertMisses(slot(3), behind::freshAndWhole);
+        assertMisses(slot(3), behind::fresh);
+    }
+
+    @Test
+    void aLostBoundaryHidesNoTrim() {
+        Sequencer paused = lead(store);
+        Timeline lagging = follower(store);
+        Head old = lagging.fresh();
+        long kept = record(lead(store), "kept");
+        trimToTheEnd();
+        lagging.log().writeCheckpoint(old);
+        lose("log/t1/boundaries/");
+        pause();
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+        assertThat(lagging.fresh().state().instant()).isEqualTo(kept);
+    }
+
+    @Test
+    void aLostBoundaryHidesNoLaterOne() {
+        Sequencer sequencer = lead(store);
+        trimToTheEnd();
+        Timeline knowsIt = follower(store);
+        knowsIt.fresh();
+        lose("log/t1/boundaries/");
+        Timeline neverSawIt = follower(store);
+        neverSawIt.fresh();
+
+        long latest = record(sequencer, "a");
+        trimToTheEnd();
+
+        assertThat(knowsIt.fresh().state().instant()).isEqualTo(latest);
+        assertThat(neverSawIt.fresh().state().instant()).isEqualTo(latest);
+    }
+
+    @Test
+    void aCommitGoesOnWhileItsWitnessCannotBeWritten() {
+        Sequencer sequencer = lead(new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                if (location.startsWith(WITNESS)) {
+                    throw ErrorCode.UNAVAILABLE.error("It is full");
+                }
+                return inner.putIfAbsent(location, bytes);
+            }
+        });
+
+        assertThat(record(sequencer, "a")).isEqualTo(3);
+    }
+
+    @Test
+    void trimmingKeepsOnlyTheNewestWitness() {
+        record(lead(store), "a");
+        trimToTheEnd();
+        assertThat(store.list(WITNESS, 9)).hasSize(1);
+
+        lose("log/t1/");
+        new TableLog(store, "t1").create(Fixtures.HEADER, 0);
+        assertMisses(slot(2), follower(store)::fresh);
+    }
+
+    @Test
+    void aCheckpointThatWasNotStoredIsNoGroundForTrimming() {
+        Timeline timeline = follower(new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                return true;
+            }
+        });
+
+        assertThatThrownBy(() -> timeline.log().writeCheckpoint(timeline.fresh()))
+                .hasMessageContaining("is missing");
+    }
+
+    @Test
+    void theNewestChangeOfNamespacesIsMissed() {
+        Namespaces namespaces = new Namespaces(store, scheduler);
+        namespaces.update(all -> all.plus("a", TreePMap.empty()));
+        namespaces.update(all -> all.plus("b", TreePMap.empty()));
+        String newest = store.list("catalog/@namespaces/", 1).getFirst().location();
+        store.delete(List.of(newest));
+
+        assertMisses(newest, namespaces::all);
+    }
+
+    private static void assertMisses(String location, Runnable read) {
+        assertThatThrownBy(read::run)
+                .isInstanceOfSatisfying(
+                        DamagedObjectException.class,
+                        damage -> assertThat(damage.location()).isEqualTo(location));
+    }
+
+    private void pause() {
+        nanos.addAndGet(LossCheck.GAP.toNanos());
+    }
+
+    private void lose(String folder) {
+        store.delete(store.list(folder, 99).stream().map(ObjectInfo::location).toList());
+    }
+
+    private void trimToTheEnd() {
+        Timeline timeline = follower(store);
+        Head end = timeline.fresh();
+        timeline.log().writeCheckpoint(end);
+        timeline.log().trimThrough(end.slot());
+    }
+
+    private static String slot(int number) {
+        return "log/t1/slots/000000000000000" + number;
+    }
+
+    private Timeline follower(ObjectStore view) {
+        return new Timeline(new TableLog(view, "t1"), scheduler);
+    }
+
+    private Sequencer lead(ObjectStore view) {
+        Timeline timeline = follower(view);
+        return Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server");
+    }
+
+    private long record(Sequencer sequencer, String file) {
+        return scheduler.await(sequencer.submit(commit(file), Duration.ZERO)).instant();
+    }
+}
