@@ -6,6 +6,7 @@ import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
@@ -57,7 +58,11 @@ public record Unerased(NodeContext node, TableState state) {
     /** Spares what the table needs: if somebody has deleted that, its old version is the way back. */
     public List<OldVersion> eraseOldVersions(long deletedByMillis) {
         Set<String> needed = Garbage.namedBy(state).collect(Collectors.toSet());
-        return Stream.of(state.paths().root(), state.paths().incoming(), TableLog.folderOf(state.id()))
+        return Stream.of(
+                        state.paths().root(),
+                        state.paths().incoming(),
+                        TableLog.folderOf(state.id()),
+                        Witness.folderOf(state.id()))
                 .flatMap(folder -> node.store().eraseOldVersions(folder, deletedByMillis, needed::contains).stream())
                 .toList();
     }
