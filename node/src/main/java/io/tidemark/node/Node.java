@@ -4,6 +4,8 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.iceberg.follow.IcebergSources;
@@ -17,6 +19,7 @@ import io.tidemark.node.cache.SharedCacheStore;
 import io.tidemark.node.cache.WorkerCacheStore;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.PeerGate;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.metrics.NodeMetrics;
@@ -139,6 +142,13 @@ public final class Node implements AutoCloseable {
         storeWait.until(() -> StoreProbe.check(cluster, scheduler));
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
+        Proofs proofs = new Proofs(counted, scheduler);
+        stops.push(proofs::close);
+        PeerGate gate = new PeerGate(
+                proofs,
+                transport.keepToNodesOf(proofs, new ServerDirectory(counted), scheduler),
+                scheduler,
+                description -> NodeHeader.parse(description).serverUrl());
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
         ImportPolicy imports = cluster.importPolicy(options.allowed());
@@ -213,7 +223,7 @@ public final class Node implements AutoCloseable {
             worker.start();
         }
         routes.add(new HealthRoute(cluster.health(), unfitness).route());
-        http.serve(routes);
+        http.serve(gate.guarding(routes));
         onceServing.run();
         LOG.info(
                 "{} is ready as {} at {}, on {}",

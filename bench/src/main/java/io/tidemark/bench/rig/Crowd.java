@@ -8,6 +8,8 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.build.PieceExchange;
+import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -44,9 +46,11 @@ public final class Crowd implements AutoCloseable {
         ObjectStore slowStore = new DelayedStore(store, scheduler, Duration.ofMillis(500), Duration.ofSeconds(3));
         Security security = new Security(
                 Optional.ofNullable(NodeStats.token()).map(Tokens::of), Optional.empty(), Optional.empty());
+        Proofs proofs = new Proofs(store, scheduler);
         for (int i = 0; i < size; i++) {
             // Not shared: thousands of threads would queue for the lock of one connection pool.
             HttpTransport http = new HttpTransport(security);
+            http.keepToNodesOf(proofs, new ServerDirectory(store), scheduler);
             AtomicBoolean dead = new AtomicBoolean();
             Transport transport = (url, message, timeout) -> {
                 if (dead.get()) {

@@ -1,12 +1,17 @@
 package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.identity.Acquaintances;
+import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.node.access.Tokens;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +39,7 @@ import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,12 +47,23 @@ import org.slf4j.LoggerFactory;
  * Carries the engine's messages to other nodes' {@link #route}. A call runs wholly on its caller's thread: hand-offs
  * between threads cost several times as much as the call itself, and far more on a busy machine.
  */
-public final class HttpTransport implements Transport, AutoCloseable {
+public final class HttpTransport implements Transport, Acquaintances.Wire, AutoCloseable {
     /** Describes the calling node. */
     public static final String CARD_HEADER = "Tidemark-Node";
 
+    /** Every server answers here, and does nothing else. */
+    public static final String GREETING_PATH = "/internal/v1/greeting";
+
+    /** Marks a caller that can introduce itself, and took this node for an older one. */
+    static final String INTRODUCES_HEADER = "Tidemark-Introduces";
+
+    /** A query parameter, which an older node that has taken over the address refuses before it acts. */
+    static final String PASS = "pass";
+
+    static final String PATH = "/internal/v1/call";
+    static final String INTRODUCTION_PATH = "/internal/v1/introduction";
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
-    private static final String PATH = "/internal/v1/call";
     private static final String WORKER_PATH = "/internal/v1/piece";
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
@@ -63,6 +80,7 @@ public final class HttpTransport implements Transport, AutoCloseable {
             1, Thread.ofPlatform().name("call-deadlines").daemon().factory());
 
     private volatile Optional<String> nodeHeader = Optional.empty();
+    private volatile @Nullable Acquaintances acquaintances;
 
     public HttpTransport(Security security) {
         PoolingHttpClientConnectionManagerBuilder pool = PoolingHttpClientConnectionManagerBuilder.create()
@@ -77,6 +95,13 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     public void introduceAs(String description) {
         nodeHeader = Optional.of(description);
+    }
+
+    /** From now on, only the nodes of the store of these proofs get any message. */
+    public Acquaintances keepToNodesOf(Proofs proofs, ServerDirectory directory, Scheduler scheduler) {
+        Acquaintances known = new Acquaintances(proofs, directory, this, scheduler);
+        acquaintances = known;
+        return known;
     }
 
     /** The receiving end. */
@@ -103,20 +128,34 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return call(url, WORKER_PATH, message, timeout);
+        return acquaintances instanceof Acquaintances known
+                ? known.callWorker(url, timeout, withPass(url, WORKER_PATH, message))
+                : send(url, post(url + WORKER_PATH, message), timeout);
     }
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
-        HttpPost request = new HttpPost(url + path);
-        request.setHeader(Protocol.HEADER, Protocol.VERSION);
-        nodeHeader.ifPresent(description -> request.setHeader(CARD_HEADER, description));
-        request.setEntity(new ByteArrayEntity(message, null));
-        return send(url, request, timeout);
+        return acquaintances instanceof Acquaintances known
+                ? known.callServer(url, timeout, withPass(url, path, message))
+                : send(url, post(url + path, message), timeout);
     }
 
+    @Override
+    public Optional<byte[]> introduce(String url, byte[] message, Duration timeout) {
+        return send(url, post(url + INTRODUCTION_PATH, message), timeout, Set.of(HttpStatus.SC_NOT_FOUND));
+    }
+
+    @Override
+    public List<String> directoryOf(String url, Duration timeout) {
+        return Json.parse(send(url, new HttpGet(url + "/v1/nodes"), timeout)).findValuesAsText("url");
+    }
+
+    /** False for a server of another store. */
     public boolean healthy(String url, Duration timeout) {
         try {
             send(url, new HttpGet(url + "/health"), timeout);
+            if (acquaintances != null) {
+                call(url, GREETING_PATH, new byte[0], timeout);
+            }
             return true;
         } catch (TidemarkException down) {
             return false;
@@ -129,13 +168,41 @@ public final class HttpTransport implements Transport, AutoCloseable {
         client.close(CloseMode.IMMEDIATE);
     }
 
+    private Acquaintances.Call withPass(String url, String path, byte[] message) {
+        return (pass, timeout) -> {
+            HttpPost request =
+                    post(url + path + pass.map(word -> "?" + PASS + "=" + word).orElse(""), message);
+            if (pass.isEmpty()) {
+                request.setHeader(INTRODUCES_HEADER, "true");
+            }
+            return send(url, request, timeout, Set.of(HttpStatus.SC_CONFLICT, HttpStatus.SC_BAD_REQUEST));
+        };
+    }
+
+    private HttpPost post(String uri, byte[] message) {
+        HttpPost request = new HttpPost(uri);
+        request.setHeader(Protocol.HEADER, Protocol.VERSION);
+        nodeHeader.ifPresent(description -> request.setHeader(CARD_HEADER, description));
+        request.setEntity(new ByteArrayEntity(message, null));
+        return request;
+    }
+
     private byte[] send(String url, HttpUriRequestBase request, Duration timeout) {
+        return send(url, request, timeout, Set.of()).orElseThrow();
+    }
+
+    /** Empty if the reply's status is one of the refusals. */
+    private Optional<byte[]> send(String url, HttpUriRequestBase request, Duration timeout, Set<Integer> refusals) {
         tokens.map(Tokens::own)
                 .ifPresent(secret -> request.setHeader(HttpHeaders.AUTHORIZATION, Guard.authorization(secret)));
         try {
             Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
             try {
-                return client.execute(request, reply -> body(url, request, reply));
+                return client.execute(
+                        request,
+                        reply -> refusals.contains(reply.getCode())
+                                ? Optional.empty()
+                                : Optional.of(body(url, request, reply)));
             } finally {
                 deadline.cancel(false);
             }

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 
 /** Fills a server's roster from the calls that it takes, and keeps it on the other servers' rosters. */
 public final class Heartbeats implements AutoCloseable {
-    private static final String PATH = "/internal/v1/greeting";
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(10);
 
@@ -34,7 +33,9 @@ public final class Heartbeats implements AutoCloseable {
 
     /** The same routes, which now note the nodes that call, and one for heartbeats. */
     public List<Route> listeningOn(List<Route> routes) {
-        return Stream.concat(routes.stream(), Stream.of(HttpTransport.route(PATH, greeting -> greeting)))
+        return Stream.concat(
+                        routes.stream(),
+                        Stream.of(HttpTransport.route(HttpTransport.GREETING_PATH, greeting -> greeting)))
                 .map(route -> route.lane() == Lane.INTERNAL ? listening(route) : route)
                 .toList();
     }
@@ -69,7 +70,7 @@ public final class Heartbeats implements AutoCloseable {
     private void greet() {
         listed.forEach(url -> scheduler.start(() -> {
             try {
-                transport.call(url, PATH, new byte[0], INTERVAL);
+                transport.call(url, HttpTransport.GREETING_PATH, new byte[0], INTERVAL);
             } catch (TidemarkException away) {
                 // Its own silence puts it on the roster as gone.
             }

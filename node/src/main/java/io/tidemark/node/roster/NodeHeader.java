@@ -36,7 +36,7 @@ public record NodeHeader(String life, int level, String release, String name, St
     }
 
     /** A later release may add fields at the end. */
-    static NodeHeader parse(String header) {
+    public static NodeHeader parse(String header) {
         List<String> fields = Stream.of(header.split(",", -1))
                 .map(field -> URLDecoder.decode(field, StandardCharsets.UTF_8))
                 .toList();

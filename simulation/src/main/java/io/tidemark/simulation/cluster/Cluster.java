@@ -6,6 +6,8 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.format.schema.Schema;
@@ -132,24 +134,15 @@ public final class Cluster {
         return new RemoteStore(world, faults, network, objects, oracles, process);
     }
 
-    NodeContext contextOf(SimulatedProcess process, Oddity oddity) {
+    ObjectStore storeOf(SimulatedProcess process, Oddity oddity) {
+        return oddity.viewOf(source.afterCleanup(storeOf(process)));
+    }
+
+    NodeContext contextOf(SimulatedProcess process, Oddity oddity, ObjectStore store, Proofs proofs) {
         // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
         ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
-        Transport transport = new Transport() {
-            @Override
-            public byte[] call(String url, byte[] message, Duration timeout) {
-                return oddity.hear(
-                        message,
-                        send(process, machine(url), "message", timeout, (server, host) -> server.handle(message)));
-            }
-
-            @Override
-            public byte[] askWorker(String url, byte[] message, Duration timeout) {
-                Call call = new Call(process.name(), url, Call.Verb.ASK, "piece");
-                return network.send(process, call, timeout, () -> machine(url).receiveAsWorker(message));
-            }
-        };
-        ObjectStore store = oddity.viewOf(source.afterCleanup(storeOf(process)));
+        Transport transport =
+                new SimulatedTransport(process, oddity, network, this::machine, proofs, new ServerDirectory(store));
         return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings)
                 .following(new ModelSources(source, process, world.dice()));
     }

@@ -4,17 +4,22 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.identity.Doorkeeper;
+import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server or a worker, through all its restarts. */
@@ -29,6 +34,7 @@ public final class Machine {
     private Duration clockError = Duration.ZERO;
     private @Nullable Server server;
     private @Nullable Worker worker;
+    private @Nullable Doorkeeper doorkeeper;
     private Runnable shutdown = () -> {};
     private final Map<String, Long> checkedInstants = new HashMap<>();
 
@@ -81,8 +87,20 @@ public final class Machine {
         return receive(server, request);
     }
 
-    CompletableFuture<byte[]> receiveAsWorker(byte[] message) {
-        return receive(worker, (listening, host) -> listening.handle(message));
+    CompletableFuture<byte[]> receiveIntroduction(byte[] message) {
+        return receive(doorkeeper, (listening, host) -> listening.answer(message));
+    }
+
+    CompletableFuture<Optional<byte[]>> receiveAsServer(String pass, byte[] message) {
+        return receive(server, (listening, host) -> ifAdmitted(pass, () -> listening.handle(message)));
+    }
+
+    CompletableFuture<Optional<byte[]>> receiveAsWorker(String pass, byte[] message) {
+        return receive(worker, (listening, host) -> ifAdmitted(pass, () -> listening.handle(message)));
+    }
+
+    private Optional<byte[]> ifAdmitted(String pass, Supplier<byte[]> reply) {
+        return doorkeeper != null && doorkeeper.admits(pass) ? Optional.of(reply.get()) : Optional.empty();
     }
 
     private <N, T> CompletableFuture<T> receive(@Nullable N listening, BiFunction<N, Scheduler, T> request) {
@@ -93,7 +111,10 @@ public final class Machine {
     }
 
     private void boot() {
-        NodeContext node = cluster.contextOf(process, oddity);
+        ObjectStore store = cluster.storeOf(process, oddity);
+        Proofs proofs = new Proofs(store, process);
+        doorkeeper = new Doorkeeper(proofs, process);
+        NodeContext node = cluster.contextOf(process, oddity, store, proofs);
         Runnable start;
         if (workerSlots == 0) {
             Server started = new Server(node, name, Cluster.IMPORTS, new Membership() {

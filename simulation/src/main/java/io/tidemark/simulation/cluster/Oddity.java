@@ -6,11 +6,16 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.Locations;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** How a worker can be unlike the others, for as long as the run lasts. */
@@ -61,6 +66,47 @@ public enum Oddity {
                         .forEach(task -> ((ObjectNode) task).put("task", Smile.write(Map.of("@type", "Newer"))));
                 return assignments;
             }));
+        }
+    },
+
+    /** Its store is a copy that is synced all the time. It sees whatever the cluster writes, but nobody sees what it writes. */
+    COPIED_STORE {
+        @Override
+        byte[] hear(byte[] message, byte[] reply) {
+            Violation.unless(
+                    !(Smile.read(message, Message.class) instanceof Message.Report),
+                    () -> "A worker on a copy of the store did one of the cluster's tasks");
+            return reply;
+        }
+
+        @Override
+        ObjectStore viewOf(ObjectStore store) {
+            ObjectStore own = new MemoryStore();
+            return new ForwardingStore(own) {
+                @Override
+                public byte[] get(String location) {
+                    return source(location).get(location);
+                }
+
+                @Override
+                public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                    source(slice.location()).read(slice, etag, target, targetOffset);
+                }
+
+                @Override
+                public Optional<ObjectInfo> stat(String location) {
+                    return source(location).stat(location);
+                }
+
+                @Override
+                public List<ObjectInfo> list(String folder, int limit) {
+                    return store.list(folder, limit);
+                }
+
+                private ObjectStore source(String location) {
+                    return !Locations.isUri(location) && own.stat(location).isPresent() ? own : store;
+                }
+            };
         }
     };
 

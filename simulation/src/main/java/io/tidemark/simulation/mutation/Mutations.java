@@ -219,6 +219,11 @@ final class Mutations {
                     "Take the workers' word",
                     new Edit("MissingFileCheck", "failure == null ||", "failure == null || store != null ||")),
             new Mutation(
+                    "foreign-worker",
+                    "A node deals only with those whose new proof it finds in its own store",
+                    "Give any caller a pass",
+                    new Edit("Doorkeeper", "!proof.isEmpty() && proofs.has(proof)", "!proof.isEmpty()")),
+            new Mutation(
                     "own-receipts",
                     "A merge takes only the receipts of its own cuts",
                     "Name a receipt by its range alone",

@@ -75,7 +75,12 @@ public final class RandomRun {
         }
         if (dice.chance(0.2)) {
             cluster.addWorker(
-                    dice.among(Oddity.BLIND, Oddity.STALE_MOUNT, Oddity.SMALL_HEAP, Oddity.OTHER_VERSION),
+                    dice.among(
+                            Oddity.BLIND,
+                            Oddity.STALE_MOUNT,
+                            Oddity.SMALL_HEAP,
+                            Oddity.OTHER_VERSION,
+                            Oddity.COPIED_STORE),
                     dice.between(1, 3));
         }
         List<Neighbour> neighbours = startNeighbours(dice.chance(0.15) ? dice.between(1, 2) : 0);

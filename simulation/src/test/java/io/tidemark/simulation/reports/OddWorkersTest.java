@@ -24,7 +24,9 @@ class OddWorkersTest {
             Settings.DEFAULT.with(Map.of("task_rows", "4", "upkeep_millis", "86400000"));
 
     @ParameterizedTest
-    @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"NONE", "COPIED_STORE"},
+            mode = EnumSource.Mode.EXCLUDE)
     void aBuildWaitsForAWorkerThatCanDoItAndTheOddOneIsSetAside(Oddity oddity) {
         besideAnOddWorker(oddity, story -> {
             goodWorkers(story).forEach(Machine::crash);
@@ -45,6 +47,20 @@ class OddWorkersTest {
                     .singleElement()
                     .asString()
                     .startsWith("worker-2");
+        });
+    }
+
+    @Test
+    void aWorkerOnACopyOfTheStoreGetsNoTaskEvenIfThereIsNoOther() {
+        besideAnOddWorker(Oddity.COPIED_STORE, story -> {
+            goodWorkers(story).forEach(Machine::crash);
+            story.plan(Layout.SORTED, "tag");
+            story.client.process().sleep(Duration.ofSeconds(30));
+            assertThat(story.state().index("tag").rowsDone()).isZero();
+
+            goodWorkers(story).forEach(Machine::restart);
+            story.awaitIndexes();
+            assertThat(story.equalTo("tag", "tag 7")).containsExactly(7);
         });
     }
 

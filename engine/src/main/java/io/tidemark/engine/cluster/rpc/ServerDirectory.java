@@ -9,11 +9,17 @@ import java.util.List;
 /** The servers' addresses, kept in the store so that a worker needs nothing else to join. */
 public final class ServerDirectory {
     private static final String FOLDER = "nodes/";
+    private static final String TEST = "/test/";
 
     private final ObjectStore store;
 
     public ServerDirectory(ObjectStore store) {
         this.store = store;
+    }
+
+    /** An entry that only older releases take for a server, and at which they find none. */
+    public static String testEntry(String url, String uniqueName) {
+        return url + TEST + uniqueName;
     }
 
     /** The name is the whole entry, so one listing finds every server. */
@@ -30,6 +36,7 @@ public final class ServerDirectory {
         return store.list(FOLDER, Integer.MAX_VALUE).stream()
                 .map(entry -> new String(
                         HexFormat.of().parseHex(entry.location().substring(FOLDER.length())), StandardCharsets.UTF_8))
+                .filter(url -> !url.contains(TEST))
                 .toList();
     }
 
