@@ -2,15 +2,20 @@ package io.tidemark.engine.settling;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.task.Output;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a worker last saw each of a table's often written keys. The rows below there were dealt with by that write. Without this
  * a round would log every version of a hot key again, which is harmless but grows with the square of its writes.
  *
  * <p>A key has two places, because the round of its last write may be lost, and the next one then needs the place before.
+ *
+ * <p>It serves one term of one sequencer. A restore uses instants and addresses again, and a worker cannot see that it happened.
  */
 final class HotKeys {
     private static final int MOST_SETS = 1 << 16;
@@ -29,7 +34,11 @@ final class HotKeys {
     private static final int WORDS = 6;
     private static final int SET_WORDS = KEYS_PER_SET * WORDS;
 
+    private static final Pattern TERM_IN_PREFIX = Pattern.compile("-term([0-9a-f]+)-$");
+
     private record Key(TablePaths origin) implements CacheKey {}
+
+    private record OfTerm(String term, HotKeys keys) {}
 
     private final long[] words;
 
@@ -37,9 +46,32 @@ final class HotKeys {
         this.words = new long[sets * SET_WORDS];
     }
 
-    static HotKeys of(TablePaths table, ReadCache cache) {
+    /** A term's name travels in the output's prefix, since workers of release 0.3.0 refuse a task with a new field. */
+    static Output inTerm(Output output, String term) {
+        return new Output(output.prefix() + "term" + term + "-");
+    }
+
+    /** Nothing is remembered for a sequencer that does not name its term. */
+    static HotKeys of(TablePaths table, Output output, ReadCache cache) {
+        Matcher term = TERM_IN_PREFIX.matcher(output.prefix());
+        if (!term.find()) {
+            return new HotKeys(1);
+        }
+        OfTerm kept = cache.get(new Key(table), () -> empty(term.group(1), cache), HotKeys::bytesOf);
+        if (!kept.term().equals(term.group(1))) {
+            kept = empty(term.group(1), cache);
+            cache.put(new Key(table), kept, bytesOf(kept));
+        }
+        return kept.keys();
+    }
+
+    private static OfTerm empty(String term, ReadCache cache) {
         int sets = Math.clamp(cache.budgetBytes() / SHARE_OF_CACHE / SET_WORDS / Long.BYTES, 1, MOST_SETS);
-        return cache.get(new Key(table), () -> new HotKeys(sets), hot -> (long) Long.BYTES * hot.words.length);
+        return new OfTerm(term, new HotKeys(sets));
+    }
+
+    private static long bytesOf(OfTerm kept) {
+        return (long) Long.BYTES * kept.keys().words.length;
     }
 
     /**

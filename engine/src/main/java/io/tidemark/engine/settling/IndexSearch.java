@@ -44,12 +44,12 @@ final class IndexSearch {
 
     private final int[] hits;
 
-    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, DigestRows writes) {
+    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, DigestRows writes, HotKeys hot) {
         this.node = node;
         this.window = window;
         this.kept = kept;
         this.writes = writes;
-        this.hot = HotKeys.of(window.table(), node.cache());
+        this.hot = hot;
         this.firstWrites = starts(writes.size(), writes::endOfDigest);
         this.firstKeys = starts(firstWrites.length - 1, this::endOfHash);
         this.floors = new long[firstKeys.length - 1];

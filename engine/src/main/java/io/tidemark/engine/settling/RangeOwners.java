@@ -37,6 +37,7 @@ final class RangeOwners {
     private static final int MOST_KEEPERS_FOR_INGEST = 32;
 
     private final Term term;
+    private final String termName;
     private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
 
     /** It never falls within a term, as other ranges need other copies. */
@@ -44,6 +45,12 @@ final class RangeOwners {
 
     RangeOwners(Term term) {
         this.term = term;
+        this.termName = Long.toHexString(term.scheduler().random().nextLong());
+    }
+
+    /** Random, unlike the term's epoch, which comes again after a restore. */
+    String termName() {
+        return termName;
     }
 
     /** For each range its worker. */

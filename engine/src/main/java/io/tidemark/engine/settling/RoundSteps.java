@@ -94,7 +94,7 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, RoundPlan plan) {
                             writes.range(range),
                             sifted.range(range),
                             index.in(HashRange.share(range, ranges), withAllFiles),
-                            job.output()),
+                            HotKeys.inTerm(job.output(), keepers.termName())),
                     group,
                     choice.get(keeper));
             tasks.add(run.apply(false)

@@ -66,7 +66,8 @@ public record SettleRange(
                     .forEach(rows -> supersedeSifted(sorted, rows, deletes));
         }
         if (!runs.isEmpty()) {
-            new IndexSearch(node, window, kept, sorted).find(runs, files, deletes);
+            new IndexSearch(node, window, kept, sorted, HotKeys.of(window.table(), output, node.cache()))
+                    .find(runs, files, deletes);
         }
         return new Done(deletes.finish(), false);
     }
