@@ -89,6 +89,25 @@ class LocalClusterTest {
         }
     }
 
+    @Test
+    void aCopyOfItsFolderIsAnotherCluster() throws Exception {
+        LocalCluster live = LocalCluster.up(
+                ClusterOptions.builder(dir.resolve("live")).workers(0).build());
+        try {
+            Path copy = Files.createDirectory(dir.resolve("copy"));
+            Files.copy(dir.resolve("live/cluster.json"), copy.resolve("cluster.json"));
+            assertThatThrownBy(() -> LocalCluster.open(copy)).hasMessageContaining("is a copy");
+
+            LocalCluster.up(ClusterOptions.builder(copy).workers(0).build());
+            LocalCluster.open(copy).down();
+
+            Path link = Files.createSymbolicLink(dir.resolve("link"), dir.resolve("live"));
+            assertThat(LocalCluster.open(link).running()).hasSize(1);
+        } finally {
+            live.down();
+        }
+    }
+
     private static String ps(String field, long pid) throws IOException {
         Process ps = new ProcessBuilder("ps", "-o", field + "=", "-p", Long.toString(pid)).start();
         return new String(ps.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.local.CopiedFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -114,6 +115,9 @@ public final class Connection {
         } catch (IOException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot read a cluster from " + dir + ". " + start, e);
         }
+        servers.stream()
+                .filter(node -> node.has("dir"))
+                .forEach(node -> CopiedFolder.refuse(dir, node.get("dir").asText()));
         return servers.stream()
                 .map(node -> URI.create(node.path("url").asText()))
                 .toList();

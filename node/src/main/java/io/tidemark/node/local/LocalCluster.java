@@ -22,7 +22,7 @@ import java.util.Objects;
 
 /** A cluster of processes on this machine, described by {@code cluster.json} in its folder. They outlive this object. */
 public final class LocalCluster {
-    private static final String FILE = "cluster.json";
+    static final String FILE = "cluster.json";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROBE_TIMEOUT_MILLIS = 2000;
     private static final int LOG_LINES_SHOWN = 5;
@@ -50,8 +50,7 @@ public final class LocalCluster {
 
     /** Returns when every node answers. If one cannot start, all are stopped. */
     public static LocalCluster up(ClusterOptions options) {
-        if (Files.exists(options.dir.resolve(FILE))
-                && !open(options.dir).running().isEmpty()) {
+        if (Files.exists(options.dir.resolve(FILE)) && read(options.dir).runsInItsFolder()) {
             throw ErrorCode.EXISTS.error("A cluster is already running in " + options.dir
                     + ". Stop it with: tidemark cluster down --dir " + options.dir);
         }
@@ -63,6 +62,12 @@ public final class LocalCluster {
     }
 
     public static LocalCluster open(Path dir) {
+        LocalCluster cluster = read(dir);
+        CopiedFolder.refuse(dir, cluster.nodes().getFirst().dir());
+        return cluster;
+    }
+
+    private static LocalCluster read(Path dir) {
         Path file = dir.resolve(FILE);
         if (!Files.exists(file)) {
             throw ErrorCode.INVALID.error("There is no cluster in " + dir + ": it has no " + FILE);
@@ -127,6 +132,11 @@ public final class LocalCluster {
 
     public void down() {
         Processes.stop(nodes());
+    }
+
+    private boolean runsInItsFolder() {
+        return CopiedFolder.originalOf(dir, nodes().getFirst().dir()).isEmpty()
+                && !running().isEmpty();
     }
 
     private List<LocalNode> withRole(String role) {
