@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -18,11 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the runbook's own commands for a backup and a restore. */
 class BackupTest {
@@ -87,6 +92,52 @@ class BackupTest {
         try (Site site = new Site(folder, folder.resolve("moved"))) {
             assertThat(site.shell.ok("export t after").out()).contains("5 rows");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "store log-store data-store upload-store"})
+    void aTrialLeavesTheLiveClusterAlone(String layout) throws Exception {
+        List<String> stores = List.of(layout.split(" "));
+        try (Site live = site("live", stores)) {
+            live.shell.ok("table create t id:long --key id");
+            LongStream.range(0, 8).forEach(id -> live.write("t", id));
+            // Taken while the node runs but rests, so that the backup lists a live server, as one does after a crash.
+            for (String store : stores) {
+                environment.putAll(
+                        Map.of("STORE", "live/" + store, "BACKUP", "backup/" + store, "TRIAL", "trial/" + store));
+                // A node's short-lived objects may go during a pass.
+                run(runbookSteps().get(0).strip() + " || " + runbookSteps().get(0));
+                run(runbookSteps().get(2));
+            }
+            if (stores.size() > 1) {
+                assertThatThrownBy(() -> site("trial", List.of("store")).close())
+                        .hasMessageContaining("To try a backup, copy every store");
+            }
+
+            try (Site trial = site("trial", stores)) {
+                live.write("t", 8);
+                trial.shell.ok("delete t --key 0");
+                for (Site site : List.of(trial, live)) {
+                    site.shell.ok("compact t --purge");
+                    site.shell.ok("clean t --purge --retain 0s");
+                }
+                assertThat(trial.ids("scan t")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+            }
+        }
+        try (Site live = site("live", List.of("store"))) {
+            assertThat(live.ids("scan t")).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+        }
+    }
+
+    /** Each store is in a folder that is named after its option. */
+    private Site site(String name, List<String> stores) throws IOException {
+        Stream<String> further = stores.stream()
+                .skip(1)
+                .map(store -> "--" + store + "=" + folder.resolve(name).resolve(store));
+        return new Site(
+                folder,
+                folder.resolve(name).resolve("store"),
+                Stream.concat(further, Stream.of("--set=upkeep_millis=3600000")).toArray(String[]::new));
     }
 
     private void backUpLoseAndRestore(Object store, String rcloneName) throws Exception {

@@ -139,6 +139,10 @@ public final class Node implements AutoCloseable {
             stops.push(opened::close);
             return opened;
         });
+        storeWait.until(cluster.tenancies()::acquire);
+        if (options.role.serves()) {
+            cluster.tenancies().keepRenewing();
+        }
         storeWait.until(() -> StoreProbe.check(cluster, scheduler));
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);

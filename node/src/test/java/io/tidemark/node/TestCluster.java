@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ final class TestCluster implements AutoCloseable {
         return new Api(start(role, Map.of(), options).url());
     }
 
+    Node startAt(String url, String role) {
+        return start(role, Map.of(), "--listen", URI.create(url).getAuthority());
+    }
+
     Node start(String role, Map<String, String> environment, String... options) {
         return start(role, environment, _ -> {}, options);
     }
@@ -45,7 +50,10 @@ final class TestCluster implements AutoCloseable {
     Node start(String role, Map<String, String> environment, Consumer<NodeOptions> adjust, String... options) {
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--role", role, "--store", store().toString(), "--allow", lake().toString()));
-        arguments.addAll(List.of("--listen", "127.0.0.1:0", "--slots", "2", "--cache-mib", "64"));
+        if (!arguments.contains("--listen")) {
+            arguments.addAll(List.of("--listen", "127.0.0.1:0"));
+        }
+        arguments.addAll(List.of("--slots", "2", "--cache-mib", "64"));
         arguments.addAll(List.of("--dir", dir.resolve("node-" + nodes.size()).toString()));
         NodeOptions parsed = NodeOptions.parse(arguments).withEnvironment(environment);
         adjust.accept(parsed);

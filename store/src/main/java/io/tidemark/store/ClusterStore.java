@@ -39,6 +39,7 @@ public final class ClusterStore implements ObjectStore {
 
     private final StoreConfig config;
     private final SystemScheduler scheduler = new SystemScheduler();
+    private final Tenancies tenancies;
     private final List<WatchedStore> members;
     private final List<WatchedStore> data;
     private final List<WatchedStore> uploads;
@@ -52,9 +53,10 @@ public final class ClusterStore implements ObjectStore {
     /** @param checkClaim is run for each upload store, before its first use */
     ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim) {
         this.config = config;
+        tenancies = new Tenancies(config, stores, checkClaim, scheduler);
         members = config.addresses().stream()
                 .map(address -> new WatchedStore(
-                        stores.apply(address),
+                        tenancies.guarded(address),
                         scheduler,
                         config.uploads().contains(address) ? () -> checkClaim.accept(address) : null))
                 .toList();
@@ -96,6 +98,10 @@ public final class ClusterStore implements ObjectStore {
     @Override
     public StoreHealth health() {
         return health;
+    }
+
+    public Tenancies tenancies() {
+        return tenancies;
     }
 
     /** The whole layout, also when the store was opened by its main address alone. */
@@ -192,6 +198,7 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public void close() {
+        tenancies.end();
         scheduler.close();
         members.forEach(ObjectStore::close);
         imports.close();
@@ -233,7 +240,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     private static Optional<String> remoteHostOf(ObjectStore store) {
-        return (store instanceof WatchedStore watched ? watched.unwatched() : store) instanceof S3Store s3
+        return Tenancies.unguarded(store instanceof WatchedStore watched ? watched.unwatched() : store)
+                        instanceof S3Store s3
                 ? s3.remoteHost()
                 : Optional.empty();
     }

@@ -6,6 +6,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Clients;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +40,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LayoutDescriptor {
     static final String FOLDER = "layout/";
-    private static final String CLAIM = FOLDER + "claim";
+    static final String CLAIM = FOLDER + "claim";
     private static final String DESCRIPTOR = FOLDER + "descriptor";
     private static final Envelope CLAIM_FORMAT = new Envelope("TMCL", 1);
     private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
     private static final Envelope WITH_UPLOADS_FORMAT = new Envelope("TMLY", 2);
+    /** Narrow, since a new cluster may be set up in a place that has its user's own folders. */
+    private static final Pattern OWN_OBJECT =
+            Pattern.compile("layout/marks/.*|nodes/\\p{XDigit}+|catalog/(@.*|[^/]+/[0-9]+)|tables/\\p{XDigit}{32}/.*");
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The main address is left out, as nodes may know that store by different names. */
@@ -55,7 +62,8 @@ final class LayoutDescriptor {
     /** Returns the cluster's layout, and records the wanted one if there is none yet. Upload stores are left to {@link #checkClaim}. */
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
         ObjectStore main = stores.apply(wanted.main());
-        if (load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).isEmpty()) {
+        if (!hasDescriptor(main)) {
+            requireUnused(wanted, stores);
             if (wanted.mustExist()) {
                 throw new AbsentStoreException(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
             }
@@ -64,13 +72,53 @@ final class LayoutDescriptor {
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }
+        if (differs(wanted, decode(wanted.main(), main))) {
+            relocateIfCopied(wanted, stores);
+        }
         StoreConfig recorded = decode(wanted.main(), main);
-        if (wanted.addresses().size() > 1 && !wanted.existing().equals(recorded.existing())) {
+        if (differs(wanted, recorded)) {
             throw ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + describe(wanted)
                     + ": it was set up with " + describe(recorded) + ". Give only the main store's address.");
         }
         checkClaims(recorded, stores, false, address -> !recorded.uploads().contains(address));
         return recorded;
+    }
+
+    private static boolean hasDescriptor(ObjectStore main) {
+        return load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).isPresent();
+    }
+
+    private static boolean differs(StoreConfig wanted, StoreConfig recorded) {
+        return wanted.addresses().size() > 1 && !wanted.existing().equals(recorded.existing());
+    }
+
+    /** A claim alone is a first start that was cut short. The second look is for a node that started just now. */
+    private static void requireUnused(StoreConfig wanted, Function<URI, ObjectStore> stores) {
+        ObjectStore main = stores.apply(wanted.main());
+        boolean claimed = load(main, CLAIM, CLAIM_FORMAT).isPresent();
+        boolean used = (claimed ? wanted.addresses() : List.of(wanted.main()))
+                .stream()
+                        .map(stores)
+                        .flatMap(store -> Stream.of(StorePlace.MARKS, "nodes/", "catalog/", "tables/")
+                                .flatMap(folder -> store.list(folder, 1).stream()))
+                        .anyMatch(found -> OWN_OBJECT.matcher(found.location()).matches());
+        if (used && !hasDescriptor(main)) {
+            throw new DamagedObjectException(
+                    main.uriOf(DESCRIPTOR),
+                    "it is missing, although a cluster has used this store. Restore it from any backup of the store");
+        }
+    }
+
+    private static void relocateIfCopied(StoreConfig wanted, Function<URI, ObjectStore> stores) {
+        ObjectStore main = stores.apply(wanted.main());
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            Relocation relocation = new Relocation(decode(wanted.main(), main), wanted, stores, scheduler);
+            if (!wanted.mustExist() && relocation.hasTheSameShape() && relocation.isOfACopy()) {
+                requireDistinct(wanted);
+                checkClaims(wanted, stores, false, address -> true);
+                main.put(DESCRIPTOR, encode(wanted));
+            }
+        }
     }
 
     private static void requireDistinct(StoreConfig config) {

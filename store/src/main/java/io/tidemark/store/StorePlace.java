@@ -1,0 +1,82 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.s3.S3Address;
+import io.tidemark.store.s3.S3Clients;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given. */
+record StorePlace(URI address, ObjectStore store, Scheduler scheduler) {
+    static final String MARKS = LayoutDescriptor.FOLDER + "marks/";
+    private static final Duration LONGEST_LOOK = Duration.ofSeconds(10);
+
+    /** In a folder the claim's ETag tells a copy at the same path on another machine. */
+    record Main(URI address, String claimEtag) {}
+
+    enum Sighting {
+        ITSELF,
+        A_COPY,
+        /** Or nothing that this process can reach. */
+        NOTHING
+    }
+
+    /** With the endpoint that this process uses, which another's environment may not name. */
+    URI fullAddress() {
+        if (!Locations.isS3Uri(address.toString())) {
+            return address;
+        }
+        S3Address s3 = S3Address.parse(address.toString());
+        return URI.create(new S3Address(s3.bucket(), s3.key(), S3Clients.endpointOrDefault(s3.endpoint())).toString());
+    }
+
+    Main asMain() {
+        return new Main(
+                fullAddress(),
+                store.stat(LayoutDescriptor.CLAIM)
+                        .orElseThrow(() -> new MissingObjectException(store.uriOf(LayoutDescriptor.CLAIM)))
+                        .etag());
+    }
+
+    String mark() {
+        String mark = scheduler.uniqueName();
+        store.put(MARKS + mark, new Envelope("TMMK", 1).seal(new byte[0]));
+        return mark;
+    }
+
+    boolean has(String mark) {
+        return store.stat(MARKS + mark).isPresent();
+    }
+
+    /** Only reads at the other address. */
+    Sighting lookAt(URI other) {
+        if (other.equals(fullAddress())) {
+            return Sighting.ITSELF;
+        }
+        byte[] claim = store.get(LayoutDescriptor.CLAIM);
+        String mark = mark();
+        try {
+            CompletableFuture<Sighting> look = scheduler.fork(() -> look(other, claim, mark));
+            return scheduler.awaitDone(look, LONGEST_LOOK) ? scheduler.await(look) : Sighting.NOTHING;
+        } finally {
+            store.delete(List.of(MARKS + mark));
+        }
+    }
+
+    private static Sighting look(URI other, byte[] claim, String mark) {
+        try (ObjectStore there = Stores.openPlain(other)) {
+            if (!Arrays.equals(claim, there.get(LayoutDescriptor.CLAIM))) {
+                return Sighting.NOTHING;
+            }
+            return there.stat(MARKS + mark).isPresent() ? Sighting.ITSELF : Sighting.A_COPY;
+        } catch (TidemarkException gone) {
+            return Sighting.NOTHING;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.tidemark.store;
+
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's {@link Tenancy} of each further store. Once it has lost one, it is no longer the cluster's, and uses no store. */
+public final class Tenancies {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenancies.class);
+    private static final Duration UPLOAD_STORE_WAIT = Duration.ofSeconds(3);
+    private static final Set<RequestKind> CHANGES =
+            Set.of(RequestKind.PUT, RequestKind.PUT_IF_ABSENT, RequestKind.UPLOAD, RequestKind.DELETE);
+
+    private final StoreConfig config;
+    private final Function<URI, ObjectStore> stores;
+    private final Scheduler scheduler;
+    private final Map<URI, Tenancy> byAddress = new LinkedHashMap<>();
+    private volatile boolean enforced;
+    private volatile boolean ended;
+
+    Tenancies(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim, Scheduler scheduler) {
+        this.config = config;
+        this.stores = stores;
+        this.scheduler = scheduler;
+        Function<URI, StorePlace> place = address -> new StorePlace(address, stores.apply(address), scheduler);
+        config.addresses().stream()
+                .skip(1)
+                .forEach(address -> byAddress.put(
+                        address,
+                        new Tenancy(
+                                place.apply(config.main()),
+                                place.apply(address),
+                                () -> checkClaim.accept(address),
+                                scheduler)));
+    }
+
+    /**
+     * For nodes, which delete. A writer only adds new objects, in the stores that a running server has named. Throws
+     * {@code invalid} if a store is another main store's. An upload store that is away is left until its first use.
+     */
+    public void acquire() {
+        enforced = true;
+        Map<URI, CompletableFuture<?>> attempts = new LinkedHashMap<>();
+        byAddress.forEach((address, tenancy) -> attempts.put(address, scheduler.start(tenancy::require)));
+        scheduler.awaitDone(
+                CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
+        attempts.forEach((address, attempt) -> {
+            boolean needed = !config.uploads().contains(address);
+            try {
+                if (needed || attempt.isDone()) {
+                    scheduler.await(attempt);
+                }
+            } catch (TidemarkException e) {
+                if (needed || e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+                    throw e;
+                }
+            }
+        });
+    }
+
+    /** For servers, so that no commit waits for a renewal, and an idle cluster still turns bids down. */
+    public void keepRenewing() {
+        byAddress.values().forEach(this::renewSoon);
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    ObjectStore guarded(URI address) {
+        return byAddress.isEmpty() ? stores.apply(address) : new Guarded(address);
+    }
+
+    static ObjectStore unguarded(ObjectStore store) {
+        return store instanceof Guarded guarded ? guarded.plain() : store;
+    }
+
+    private void renewSoon(Tenancy tenancy) {
+        scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
+            if (ended) {
+                return;
+            }
+            try {
+                tenancy.renew();
+            } catch (RuntimeException e) {
+                // The next change tries for itself, and reports what it meets.
+                LOG.debug("Cannot check who owns a store: {}", e.getMessage());
+            }
+            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(tenancy));
+        });
+    }
+
+    private void requireNoLoss() {
+        for (Tenancy tenancy : byAddress.values()) {
+            if (tenancy.loss().isPresent()) {
+                throw ErrorCode.UNAVAILABLE.error(tenancy.loss().get());
+            }
+        }
+    }
+
+    private final class Guarded extends ForwardingStore {
+        private final URI address;
+
+        Guarded(URI address) {
+            super(stores.apply(address));
+            this.address = address;
+        }
+
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            requireNoLoss();
+            if (CHANGES.contains(kind)) {
+                requireTenancy();
+            }
+            return request.get();
+        }
+
+        @Override
+        public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+            requireNoLoss();
+            requireTenancy();
+            return inner.eraseOldVersions(folder, deletedByMillis, spared);
+        }
+
+        ObjectStore plain() {
+            return inner;
+        }
+
+        private void requireTenancy() {
+            Tenancy tenancy = byAddress.get(address);
+            try {
+                if (enforced && tenancy != null) {
+                    tenancy.require();
+                }
+            } catch (TidemarkException e) {
+                // It says nothing of the object that was to be changed.
+                throw e.code() == ErrorCode.UNAVAILABLE ? e : ErrorCode.UNAVAILABLE.error(e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.store;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.OwnerRecords.Owner;
+import io.tidemark.store.StorePlace.Sighting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A main store's right to change one log, data or upload store. A copy of the main store names the same further stores, and its
+ * cleanup would delete the original's files there.
+ *
+ * <p>Another main store gets the right only if the owner is gone from its address. Since it may merely be out of reach, the
+ * newcomer then bids and waits. Meanwhile each of the owner's nodes either turns the bid down or stops changing the store.
+ */
+final class Tenancy {
+    static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration LEASE = Duration.ofSeconds(4);
+    private static final Duration BID_WAIT = Duration.ofSeconds(6);
+
+    /** @param newest the newest record, if that is the owner's */
+    private record Lease(Owner owner, Optional<ObjectInfo> newest, long sinceNanos) {}
+
+    private final StorePlace main;
+    private final StorePlace further;
+    private final Runnable checkClaim;
+    private final OwnerRecords records;
+    private final Scheduler scheduler;
+    private volatile @Nullable Lease lease;
+    private volatile @Nullable String loss;
+
+    Tenancy(StorePlace main, StorePlace further, Runnable checkClaim, Scheduler scheduler) {
+        this.main = main;
+        this.further = further;
+        this.checkClaim = checkClaim;
+        this.records = new OwnerRecords(further.store());
+        this.scheduler = scheduler;
+    }
+
+    /** Why this process may never change the store, once that is known. */
+    Optional<String> loss() {
+        return Optional.ofNullable(loss);
+    }
+
+    /** Throws {@code invalid} if the store is another main store's. */
+    void require() {
+        Lease held = lease;
+        if (held == null || scheduler.since(held.sinceNanos()).compareTo(LEASE) > 0) {
+            renew();
+        }
+    }
+
+    void renew() {
+        Lease held = lease;
+        Owner known = held != null ? held.owner() : acquire();
+        while (true) {
+            long startNanos = scheduler.nanoTime();
+            List<ObjectInfo> listed = records.list();
+            Optional<ObjectInfo> newest = listed.stream().findFirst();
+            if (newest.isPresent() && held != null && held.newest().equals(newest)) {
+                lease = new Lease(held.owner(), newest, startNanos);
+                return;
+            }
+            Owner owner = records.owner(listed).orElse(known);
+            if (!owner.equals(known) && !isOwn(owner)) {
+                throw lose("The store " + further.address() + " now belongs to the main store "
+                        + owner.main().address() + ". Stop this node, or start it with that address.");
+            }
+            if (newest.map(records::read)
+                    .filter(last -> last.equals(owner) || isOwn(last))
+                    .isPresent()) {
+                lease = new Lease(owner, newest, startNanos);
+                return;
+            }
+            // That turns a bid down, or makes up for records that a restore took away.
+            records.append(listed, newRecord(true));
+        }
+    }
+
+    private Owner acquire() {
+        checkClaim.run();
+        StorePlace.Main here = main.asMain();
+        while (true) {
+            List<ObjectInfo> listed = records.list();
+            Optional<Owner> owner = records.owner(listed);
+            if (owner.isEmpty()) {
+                records.append(listed, newRecord(true));
+            } else if (owner.get().main().equals(here) || isOwnUnderAnotherName(owner.get())) {
+                return owner.get();
+            } else {
+                Optional<Owner> won = bid(listed, owner.get());
+                if (won.isPresent()) {
+                    return won.get();
+                }
+            }
+        }
+    }
+
+    /** Throws if the owner is still there, and this is its store rather than a copy. */
+    private boolean isOwnUnderAnotherName(Owner owner) {
+        if (owner.main().address().equals(main.fullAddress())) {
+            return false;
+        }
+        Sighting there = main.lookAt(owner.main().address());
+        if (there == Sighting.A_COPY && further.lookAt(owner.store()) == Sighting.ITSELF) {
+            throw refuse(
+                    owner,
+                    "is still there",
+                    "stop that one's nodes and delete its " + LayoutDescriptor.CLAIM + ", which retires it");
+        }
+        return there == Sighting.ITSELF;
+    }
+
+    /** Empty if a record came in between, and all must be read again. */
+    private Optional<Owner> bid(List<ObjectInfo> before, Owner owner) {
+        Owner newest = records.read(before.get(0));
+        if (!newest.main().equals(main.asMain())) {
+            // Two newcomers must not outbid each other for ever.
+            scheduler.sleep(newest.settled() ? Duration.ZERO : BID_WAIT.multipliedBy(2));
+            records.append(before, newRecord(false));
+        }
+        List<ObjectInfo> listed = records.list();
+        Owner last = records.read(listed.get(0));
+        if (!last.settled() && isOwn(last)) {
+            scheduler.sleep(BID_WAIT);
+            records.append(listed, newRecord(true));
+        }
+        Owner winner = records.owner(records.list()).orElse(owner);
+        if (winner.equals(owner)) {
+            return Optional.empty();
+        }
+        if (!isOwn(winner)) {
+            throw refuse(winner, "has nodes that are running", "stop those nodes");
+        }
+        return Optional.of(winner);
+    }
+
+    /** Only for a record that was made while this process ran, since a copy has the marks of the earlier ones. */
+    private boolean isOwn(Owner owner) {
+        return main.has(owner.mark()) || owner.main().equals(main.asMain());
+    }
+
+    private Owner newRecord(boolean settled) {
+        return new Owner(main.asMain(), further.fullAddress(), main.mark(), settled);
+    }
+
+    private TidemarkException refuse(Owner owner, String sign, String retirement) {
+        return lose("Cannot use " + further.address() + " with " + main.address() + ": it belongs to the main store "
+                + owner.main().address() + ", which " + sign
+                + ". To try a backup, copy every store and give the copies'"
+                + " addresses with --log-store, --data-store and --upload-store. To replace the other main store, "
+                + retirement + ".");
+    }
+
+    private TidemarkException lose(String why) {
+        loss = why;
+        return ErrorCode.INVALID.error(why);
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TenancyTest {
+    private static final String FILE = "tables/t/work/file";
+
+    /** Time passes only while a newcomer waits. */
+    private final class Clock implements Scheduler {
+        private final RandomGenerator random = new SecureRandom();
+        private long nanos;
+
+        @Override
+        public long nowMillis() {
+            return 0;
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return CompletableFuture.supplyAsync(work, Runnable::run);
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            if (!future.isDone() && !timeout.isZero()) {
+                nanos += timeout.toNanos();
+                duringABid.run();
+            }
+            return future.isDone();
+        }
+    }
+
+    private final Clock clock = new Clock();
+    private Runnable duringABid = () -> {};
+    private Tenancies original;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void startAndCopyTheMainStore() {
+        original = start("main", "data");
+        original.guarded(at("data")).put(FILE, new byte[1]);
+        copy("main", "copy");
+    }
+
+    @Test
+    void aCopyOfTheMainStoreIsRefusedWhileTheOriginalExists() {
+        assertFails(ErrorCode.INVALID, "is still there", () -> start("copy"));
+        start("main").guarded(at("data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void anotherNameOfTheMainStoreIsNoCopy() throws IOException {
+        Files.createSymbolicLink(folder.resolve("link"), folder.resolve("main"));
+        start("link").guarded(at("data")).delete(List.of(FILE));
+        assertThat(clock.nanos).as("no bid").isZero();
+    }
+
+    @Test
+    void aRestoreTakesTheStoresOfALostOriginalWhoseNodesThenChangeNothing() throws IOException {
+        Files.move(folder.resolve("main"), folder.resolve("unmounted"));
+        ObjectStore restored = start("copy").guarded(at("data"));
+        Files.move(folder.resolve("unmounted"), folder.resolve("main"));
+
+        assertFails(
+                ErrorCode.UNAVAILABLE,
+                "now belongs",
+                () -> original.guarded(at("data")).delete(List.of(FILE)));
+        assertFails(
+                ErrorCode.UNAVAILABLE,
+                "now belongs",
+                () -> original.guarded(at("main")).put("log/t/1", new byte[1]));
+        assertFails(ErrorCode.INVALID, "is still there", () -> start("main"));
+        assertThat(restored.get(FILE)).hasSize(1);
+        restored.delete(List.of(FILE));
+    }
+
+    @Test
+    void theNodesOfAnOriginalThatIsOnlyOutOfReachTurnABidDown() throws IOException {
+        Files.move(folder.resolve("main"), folder.resolve("far away"));
+        duringABid = () -> {
+            duringABid = () -> {};
+            folder.resolve("far away").toFile().renameTo(folder.resolve("main").toFile());
+            original.guarded(at("data")).put(FILE + 2, new byte[1]);
+        };
+
+        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> start("copy"));
+        original.guarded(at("data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void aCopyOfEveryStoreStartsBesideTheOriginalAndRemembersItsLayout() {
+        copy("data", "copied data");
+        start("copy", "copied data").guarded(at("copied data")).delete(List.of(FILE));
+
+        try (ClusterStore joined = Stores.open(StoreConfig.of(at("copy")))) {
+            assertThat(joined.config().data()).containsExactly(at("copied data"));
+        }
+        assertThat(original.guarded(at("data")).get(FILE)).hasSize(1);
+        original.guarded(at("data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void anotherNameOfTheOriginalsDataStoreIsNoCopy() throws IOException {
+        Files.createSymbolicLink(folder.resolve("link"), folder.resolve("data"));
+        assertFails(ErrorCode.INVALID, "is still there", () -> start("copy", "link"));
+    }
+
+    @Test
+    void theOriginalCannotBeGivenACopyOfItsDataStore() {
+        copy("data", "copied data");
+        assertFails(ErrorCode.INVALID, "was set up with", () -> start("main", "copied data"));
+    }
+
+    @Test
+    void aLostDescriptorIsDamageEvenIfTheMainStoreHoldsNoTable() throws IOException {
+        Files.delete(folder.resolve("main/layout/descriptor"));
+        assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> start("main"));
+        assertThat(folder.resolve("main/layout/descriptor")).doesNotExist();
+    }
+
+    @Test
+    void aLostLayoutIsDamageButAUsersOwnFoldersAreNot() {
+        Stores.openPlain(at("lost")).put("catalog/@tables/t", new byte[1]);
+        assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> start("lost"));
+
+        Stores.openPlain(at("lake")).put("tables/shipments/part-0.parquet", new byte[1]);
+        start("lake");
+    }
+
+    private Tenancies start(String main, String... data) {
+        StoreConfig wanted = new StoreConfig(
+                at(main), null, List.of(data).stream().map(this::at).toList());
+        try (ClusterStore opened = Stores.open(wanted)) {
+            Tenancies tenancies = new Tenancies(opened.config(), Stores::openPlain, address -> {}, clock);
+            tenancies.acquire();
+            return tenancies;
+        }
+    }
+
+    private void copy(String from, String to) {
+        ObjectStore source = Stores.openPlain(at(from));
+        source.list("", Integer.MAX_VALUE)
+                .forEach(info -> Stores.openPlain(at(to)).put(info.location(), source.get(info.location())));
+    }
+
+    private URI at(String name) {
+        return StoreConfig.address(folder.resolve(name).toString());
+    }
+}
