@@ -5,12 +5,14 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.Locations;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
 import java.util.List;
@@ -49,6 +51,30 @@ public enum Oddity {
             if (location.endsWith(".parquet")) {
                 throw new OutOfMemoryError(Violation.PLANNED);
             }
+        }
+    },
+
+    /** What it writes for tables is acknowledged and lands elsewhere, or nowhere. */
+    LOST_WRITES {
+        @Override
+        ObjectStore viewOf(ObjectStore store) {
+            ObjectStore elsewhere = new MemoryStore();
+            return new ForwardingStore(store) {
+                @Override
+                public void put(String location, byte[] bytes) {
+                    (location.startsWith(TablePaths.ALL) ? elsewhere : inner).put(location, bytes);
+                }
+
+                @Override
+                public Upload upload(String location) {
+                    return elsewhere.upload(location);
+                }
+
+                @Override
+                protected ObjectStore holder(String location) {
+                    return elsewhere.stat(location).isPresent() ? elsewhere : inner;
+                }
+            };
         }
     },
 

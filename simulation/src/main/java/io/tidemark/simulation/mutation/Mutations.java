@@ -244,7 +244,8 @@ final class Mutations {
                     FollowMutations.ALL,
                     PlanMutations.ALL,
                     EntryMutations.ALL,
-                    GrowthMutations.ALL)
+                    GrowthMutations.ALL,
+                    EvidenceMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -80,7 +80,8 @@ public final class RandomRun {
                             Oddity.STALE_MOUNT,
                             Oddity.SMALL_HEAP,
                             Oddity.OTHER_VERSION,
-                            Oddity.COPIED_STORE),
+                            Oddity.COPIED_STORE,
+                            Oddity.LOST_WRITES),
                     dice.between(1, 3));
         }
         List<Neighbour> neighbours = startNeighbours(dice.chance(0.15) ? dice.between(1, 2) : 0);
