@@ -2,7 +2,6 @@ package io.tidemark.engine.command;
 
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
-import io.tidemark.engine.commit.CommitCopies;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;

@@ -3,6 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.schema.Schema;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Commits parts, and then files that are taken in place, atomically.
  *
  * @param upsert never treat the files as a keyed table's first import
- * @param catalog takes the place of parts and files in a commit of the Iceberg catalog
+ * @param catalog holds the files of a commit of the Iceberg catalog. {@code files} then names those that it holds copies of.
  * @param imports the files stay in place until their owner asks otherwise, as those of a table's first import do
  */
 public record Commit(

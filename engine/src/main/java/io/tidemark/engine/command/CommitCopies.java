@@ -1,4 +1,4 @@
-package io.tidemark.engine.commit;
+package io.tidemark.engine.command;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,12 +7,12 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CommitCopies {
     private final Map<String, Integer> byRequest = new ConcurrentHashMap<>();
 
-    Copy enter(String requestId) {
+    public Copy enter(String requestId) {
         byRequest.merge(requestId, 1, Integer::sum);
         return new Copy(requestId);
     }
 
-    final class Copy implements AutoCloseable {
+    public final class Copy implements AutoCloseable {
         private final String requestId;
         private boolean left;
 
@@ -21,7 +21,7 @@ public final class CommitCopies {
         }
 
         /** Returns whether it was the last. */
-        boolean leave() {
+        public boolean leave() {
             left = true;
             return byRequest.computeIfPresent(requestId, (_, copies) -> copies == 1 ? null : copies - 1) == null;
         }
