@@ -1,14 +1,19 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.ExitCode;
+import io.tidemark.client.TableWriter;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +174,51 @@ class CommandsTest {
             assertThat(said).startsWith("Nothing changed").contains("'nightly' was already committed");
         }
         assertThat(shell.rows("scan once --columns id")).containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+    }
+
+    @Test
+    void theFirstImportOfAPartitionedFolderKeepsItsRequestId() throws IOException {
+        String command = "import daily lake/daily --request-id first-load --json";
+        Files.write(
+                Files.createDirectories(folder.resolve("lake/daily/day=1")).resolve("a.parquet"), PlainFile.of(1, 1));
+        long first = shell.ok(command).json().get("instant").asLong();
+        Files.write(
+                Files.createDirectories(folder.resolve("lake/daily/day=2")).resolve("a.parquet"), PlainFile.of(2, 2));
+        assertThat(shell.ok(command).json().get("instant").asLong()).isEqualTo(first);
+        assertThat(shell.rows("scan daily --columns id")).containsExactly("1");
+    }
+
+    @Test
+    void aRepeatedImportOfAWholeTableGetsItsFirstInstant() throws IOException {
+        Path source = Files.createDirectories(folder.resolve("lake/whole"));
+        Files.write(source.resolve("a.parquet"), PlainFile.of(1, 1));
+        Map<String, String> request =
+                Map.of("table", "whole", "source", source.toUri().toString(), "format", "parquet", "request_id", "r");
+        try (TidemarkClient client = client()) {
+            JsonNode first = client.post("/iceberg/imports", request);
+            JsonNode again = client.post("/iceberg/imports", request);
+            assertThat(again.get("instant")).isEqualTo(first.get("instant"));
+            assertThat(again.get("repeated").asBoolean()).isTrue();
+        }
+    }
+
+    @Test
+    void aKeptWriterDoesNotWriteIntoALaterTableOfTheName() {
+        shell.ok("table create remade n:int");
+        try (TidemarkClient client = client()) {
+            TableWriter writer = client.table("remade").writer();
+            shell.ok("table drop remade --yes");
+            shell.ok("table create remade n:int");
+            assertThatThrownBy(() -> writer.write("r", List.<Object[]>of(new Object[] {1})))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        }
+        assertThat(shell.rows("scan remade")).isEmpty();
+    }
+
+    private static TidemarkClient client() {
+        return TidemarkClient.builder(List.of(URI.create(node.url())))
+                .token("sesame")
+                .build();
     }
 
     @Test

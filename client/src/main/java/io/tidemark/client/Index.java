@@ -64,16 +64,18 @@ public final class Index {
 
     /** Changes a running build's rate limit; null removes it. */
     public IndexStatus limitRate(@Nullable Long maxRowsPerSecond) {
-        return alter(Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)));
+        return alter(
+                Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)),
+                IndexSubjects.sameLimit(this, maxRowsPerSecond));
     }
 
     /** Fails a running build. A ready index stays as it is. */
     public IndexStatus abort() {
-        return alter(Call.post(path + "/abort", Json.object()));
+        return alter(Call.post(path + "/abort", Json.object()), IndexSubjects.same(this));
     }
 
     public void drop() {
-        RetryConflicts.drop(() -> table.alter(Call.delete(path)));
+        table.drop(path, IndexSubjects.same(this));
     }
 
     /** Compares the index with a scan at the latest instant, while writers go on. */
@@ -131,7 +133,7 @@ public final class Index {
                 servers.json(Call.post(path + "/verify", body).asLengthy()));
     }
 
-    private IndexStatus alter(Call call) {
-        return Json.as(IndexStatus.class, table.alter(call));
+    private IndexStatus alter(Call call, LastSeen.Subject subject) {
+        return Json.as(IndexStatus.class, table.alter(call, subject));
     }
 }

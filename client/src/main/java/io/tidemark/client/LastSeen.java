@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import io.tidemark.format.part.TableSpec;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,18 +9,47 @@ import org.jspecify.annotations.Nullable;
  * out much later, and this lets the server tell that it is stale.
  */
 final class LastSeen implements Supplier<String> {
-    private final Table table;
-    private @Nullable String id;
+    /** A new instant makes an attempt new, so the call must first see that what it is about is unchanged. */
+    interface Subject {
+        Subject TABLE = (first, now) -> {};
 
-    LastSeen(Table table) {
+        /** Throws {@link Overtaken}. It runs before each attempt, after the instant was read. */
+        void check(long firstInstant, long instant);
+    }
+
+    /** Ends a call, because another attempt would undo what someone did after the first. */
+    static final class Overtaken extends RuntimeException {
+        Overtaken(String how) {
+            super(how);
+        }
+    }
+
+    private final Table table;
+    private final Subject subject;
+    private @Nullable TableSpec first;
+    private boolean attempted;
+
+    LastSeen(Table table, Subject subject) {
         this.table = table;
+        this.subject = subject;
     }
 
     @Override
     public String get() {
         TableSpec now = table.spec();
+        if (first == null) {
+            first = now;
+        }
+        if (first.id().equals(now.id())) {
+            subject.check(first.instant(), now.instant());
+        }
+        attempted = true;
         // The call stays with the table that it first saw, even if another has taken its name.
-        id = Objects.requireNonNullElse(id, now.id());
-        return id + ":" + now.instant();
+        return first.id() + ":" + now.instant();
+    }
+
+    /** Whether the call found what it is about, and so got as far as an attempt. */
+    boolean attempted() {
+        return attempted;
     }
 }

@@ -33,12 +33,14 @@ final class ResumingReply extends InputStream {
     private final CRC32C given = new CRC32C();
     private long position;
     private volatile Reply reply;
+    private InputStream rows;
     private volatile boolean closed;
 
     private ResumingReply(Servers servers, LongFunction<Call> callAt, Reply reply) throws IOException {
         this.servers = servers;
         this.callAt = callAt;
         this.reply = reply;
+        this.rows = reply.rows();
         this.instant = Long.parseLong(
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
         this.snapshotId = reply.header("Tidemark-Snapshot").map(Long::valueOf);
@@ -73,9 +75,12 @@ final class ResumingReply extends InputStream {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
+        if (closed) {
+            throw new IOException("The reply was closed");
+        }
         for (int tries = 1; ; tries++) {
             try {
-                int count = reply.read(target, offset, length);
+                int count = rows.read(target, offset, length);
                 if (count > 0) {
                     given.update(target, offset, count);
                     position += count;
@@ -98,6 +103,7 @@ final class ResumingReply extends InputStream {
     private boolean resume() {
         boolean same = servers.send(callAt.apply(instant), again -> {
             reply = again;
+            rows = again.rows();
             return closed || skipGiven() == given.getValue();
         });
         if (closed || !same) {
@@ -111,7 +117,7 @@ final class ResumingReply extends InputStream {
         CRC32C skipped = new CRC32C();
         byte[] buffer = new byte[SKIP_BYTES];
         for (long left = position; left > 0; ) {
-            int count = reply.read(buffer, 0, (int) Math.min(left, buffer.length));
+            int count = rows.read(buffer, 0, (int) Math.min(left, buffer.length));
             if (count < 0) {
                 return -1;
             }

@@ -5,8 +5,8 @@ import io.tidemark.client.http.Servers;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.RowCheck;
+import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.format.text.MediaType;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
@@ -17,17 +17,17 @@ import java.util.Locale;
 final class ServerUploader implements Uploader {
     private final Servers servers;
     private final String tablePath;
-    private final Schema schema;
+    private final TableSpec first;
 
-    ServerUploader(Servers servers, String tablePath, Schema schema) {
+    ServerUploader(Servers servers, String tablePath, TableSpec first) {
         this.servers = servers;
         this.tablePath = tablePath;
-        this.schema = schema;
+        this.first = first;
     }
 
     @Override
     public String upload(PartKind kind, Iterator<Object[]> rows) {
-        List<Column> columns = kind.columns(schema);
+        List<Column> columns = kind.columns(first.schema());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         ParquetWriter file = new ParquetWriter(columns, body);
         RowCheck check = new RowCheck(columns);
@@ -37,7 +37,9 @@ final class ServerUploader implements Uploader {
         file.finish("part");
         String path = tablePath + "/parts?kind=" + kind.name().toLowerCase(Locale.ROOT);
         return servers.json(Call.of("POST", path, MediaType.PARQUET, body.toByteArray())
-                        .asLengthy())
+                        .asLengthy()
+                        // Only the id counts: the rows are not for a later table of the name.
+                        .seeing(() -> first.id() + ":0"))
                 .path("part")
                 .asText();
     }

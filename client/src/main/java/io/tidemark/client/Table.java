@@ -7,11 +7,11 @@ import io.tidemark.client.http.Json;
 import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.client.http.Servers;
 import io.tidemark.client.http.WritePath;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.ColumnDefinition;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Types;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
@@ -49,8 +49,8 @@ public final class Table {
         if (store != null) {
             return writer(store);
         }
-        Schema schema = spec().schema();
-        return new TableWriter(this, schema, new ServerUploader(servers, path, schema), scheduler);
+        TableSpec first = spec();
+        return new TableWriter(this, first.schema(), new ServerUploader(servers, path, first), scheduler);
     }
 
     /** A writer that uploads straight to the cluster's store, whatever the client was built with. */
@@ -74,10 +74,7 @@ public final class Table {
 
     /** Commits Parquet files in place, as {@link #commit} does parts. On a keyed table their rows upsert. */
     public CommitOutcome register(String requestId, List<String> fileUris) {
-        return outcome(
-                requestId,
-                commitCall(requestId, Json.object().putPOJO("files", fileUris).put("upsert", true))
-                        .asLengthy());
+        return commitFiles(requestId, Json.object().putPOJO("files", fileUris).put("upsert", true));
     }
 
     /**
@@ -92,7 +89,7 @@ public final class Table {
     public CommitOutcome importFiles(String requestId, List<String> fileUris, boolean upsert) {
         ObjectNode body =
                 Json.object().putPOJO("files", fileUris).put("import", true).put("upsert", upsert);
-        return outcome(requestId, commitCall(requestId, body).asLengthy());
+        return commitFiles(requestId, body);
     }
 
     public Rows scan() {
@@ -111,13 +108,10 @@ public final class Table {
 
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
-        Index index = index(definition.name());
-        RetryConflicts.create(() -> alter(Call.post(path + "/indexes", definition.json())), () -> {
-            IndexStatus found = index.status();
-            return found.columns().equals(definition.columns())
-                    && (definition.layout() == null || definition.layout() == found.layout());
-        });
-        return index;
+        alter(
+                Call.post(path + "/indexes", definition.json()).tagged(),
+                IndexSubjects.notDropped(this, definition.name()));
+        return index(definition.name());
     }
 
     /** A handle; no request is made. */
@@ -179,12 +173,37 @@ public final class Table {
 
     /** Removes the table and its own files. Imported files stay. */
     public void drop() {
-        RetryConflicts.drop(() -> alter(Call.delete(path)));
+        drop(path, LastSeen.Subject.TABLE);
     }
 
     /** Sends a call that changes the table other than by a commit. */
     JsonNode alter(Call call) {
-        return servers.json(call.seeing(new LastSeen(this)));
+        return alter(call, LastSeen.Subject.TABLE);
+    }
+
+    JsonNode alter(Call call, LastSeen.Subject subject) {
+        try {
+            return servers.json(call.seeing(new LastSeen(this, subject)));
+        } catch (LastSeen.Overtaken e) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Cannot tell whether the change was made: " + e.getMessage()
+                            + ". Look at the table before you repeat it.",
+                    e);
+        }
+    }
+
+    /** Succeeds too if what it first saw is gone after an attempt with an unknown outcome. */
+    void drop(String target, LastSeen.Subject subject) {
+        LastSeen seen = new LastSeen(this, subject);
+        try {
+            servers.json(Call.delete(target).seeing(seen));
+        } catch (LastSeen.Overtaken replaced) {
+            // The one that has its name now is another's.
+        } catch (RepeatFailedException e) {
+            if (e.code() != ErrorCode.NOT_FOUND || !seen.attempted()) {
+                throw e;
+            }
+        }
     }
 
     TableSpec spec() {
@@ -197,6 +216,12 @@ public final class Table {
 
     private Call scanCall(Read read) {
         return Call.get(path + "/rows" + read.query()).asLengthy();
+    }
+
+    /** A part names its table, and a file does not. */
+    private CommitOutcome commitFiles(String requestId, ObjectNode body) {
+        return outcome(
+                requestId, commitCall(requestId, body).asLengthy().seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
     }
 
     private Call commitCall(String requestId, ObjectNode body) {

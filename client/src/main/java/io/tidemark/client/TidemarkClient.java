@@ -8,8 +8,6 @@ import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.schema.ColumnDefinition;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import java.net.URI;
@@ -115,17 +113,8 @@ public final class TidemarkClient implements AutoCloseable {
         if (erasure != null) {
             body.put("erase_seconds", erasure.toSeconds());
         }
-        Table table = table(name);
-        RetryConflicts.create(() -> post("/v1/tables", body), () -> {
-            TableInfo found = table.info();
-            Schema wanted = Schemas.create(columns, key);
-            return found.key().equals(key)
-                    && found.columns()
-                            .equals(wanted.columns().stream()
-                                    .map(ColumnDefinition::of)
-                                    .toList());
-        });
-        return table;
+        post("/v1/tables", body);
+        return table(name);
     }
 
     /**
@@ -141,14 +130,8 @@ public final class TidemarkClient implements AutoCloseable {
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
         }
-        Table table = table(name);
-        RetryConflicts.create(() -> post("/v1/follows", body), () -> {
-            TableInfo.Follows found = table.info().follows();
-            return found != null
-                    && found.catalog().equals(catalog)
-                    && found.source().equals(source);
-        });
-        return table;
+        post("/v1/follows", body);
+        return table(name);
     }
 
     /** A handle; no request is made. */
@@ -195,7 +178,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Any route of the HTTP API. The request may be sent more than once. */
     public JsonNode post(String path, Object json) {
-        return servers.json(Call.post(path, json).asLengthy());
+        return servers.json(Call.post(path, json).asLengthy().tagged());
     }
 
     @Override

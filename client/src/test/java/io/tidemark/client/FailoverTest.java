@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.ColumnDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -169,8 +171,79 @@ class FailoverTest {
     @Test
     void aRepeatedDropStaysWithTheTableThatItFirstSaw() throws IOException {
         FakeServer server = server(cut("{"), error(ErrorCode.NOT_FOUND));
+        server.replacesTable = true;
         table(server.url()).drop();
         assertThat(server.seen).containsExactly("table-1:1", "table-1:2");
+    }
+
+    @Test
+    void aDropOfWhatWasNeverThereFailsEvenAfterALostAttempt() throws IOException {
+        Table table = table(server(cut("{"), error(ErrorCode.NOT_FOUND)).url());
+        assertThatThrownBy(table.index("i")::drop).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void aRepeatLeavesANewerIndexOfTheNameAlone() throws IOException {
+        FakeServer dropping = server(index(1, null), cut("{"), index(9, null), DONE);
+        table(dropping.url()).index("i").drop();
+        assertThat(dropping.seen).containsExactly("null", "t:1", "null");
+
+        FakeServer aborting = server(index(1, null), cut("{"), index(9, null), DONE);
+        assertThatThrownBy(table(aborting.url()).index("i")::abort).hasMessageContaining("Cannot tell", "made again");
+
+        FakeServer limiting = server(index(1, null), cut("{"), index(1, 5L), DONE);
+        assertThatThrownBy(() -> table(limiting.url()).index("i").limitRate(7L)).hasMessageContaining("another limit");
+    }
+
+    @Test
+    void aRepeatDoesNotBringADroppedIndexBack() throws IOException {
+        FakeServer server = server(
+                cut("{"),
+                reply(200, "{\"events\":[{\"instant\":2,\"time\":\"\",\"kind\":\"drop_index\",\"detail\":\"i\"}]}"),
+                reply(200, "{\"indexes\":[]}"),
+                DONE);
+        assertThatThrownBy(() ->
+                        table(server.url()).createIndex(new IndexDefinition("i", List.of("a"), null, null, List.of())))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(server.bodies).hasSize(3);
+    }
+
+    @Test
+    void aTableThatExistsIsNotTakenForTheWorkOfALostAttempt() throws IOException {
+        String alike = "{\"name\":\"t\",\"key\":[],\"columns\":[{\"name\":\"a\",\"type\":\"long\"}]}";
+        FakeServer server = server(cut("{"), error(ErrorCode.EXISTS), reply(200, alike));
+        TidemarkClient client =
+                open(TidemarkClient.builder(List.of(server.url())).build());
+        assertThatThrownBy(() ->
+                        client.createTable("t", List.of(new ColumnDefinition("a", "long", false)), List.of(), null))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.EXISTS);
+    }
+
+    @Test
+    void anErrorAfterTheLastRowsIsThrownWhereverTheyEnd() throws IOException {
+        String start = ROWS_START.replace("\"a\",\"type\":\"long", "\"error\",\"type\":\"string") + "{\"error\":\"1\"}";
+        String more = ",{\"error\":\"2\"},";
+        for (int length = 0; length <= more.length(); length++) {
+            String sent = start + more.substring(0, length) + "\n{\"error\":\"damaged\"}";
+            List<Object> read = new ArrayList<>();
+            Rows rows = table(server(cut(sent)).url()).scan();
+            assertThatThrownBy(() -> rows.forEach(row -> read.add(row[0])))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.DAMAGED);
+            assertThat(read).isSubsetOf("1", "2");
+        }
+    }
+
+    @Test
+    void aReadGoesOnElsewhereAfterItsServerSaysThatItIsUnavailable() throws IOException {
+        String start = ROWS_START + "{\"a\":1},";
+        FakeServer server =
+                server(cut(start + "\n{\"error\":\"unavailable\"}"), reply(200, start + "{\"a\":2}],\"stats\":{}}\n"));
+        assertThat(table(server.url()).scan().toList()).containsExactly(new Object[] {1L}, new Object[] {2L});
+    }
+
+    private static HttpHandler index(long planInstant, @Nullable Long limit) {
+        return reply(
+                200, "{\"name\":\"i\",\"plan_instant\":" + planInstant + ",\"max_rows_per_second\":" + limit + "}");
     }
 
     @Test

@@ -17,12 +17,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server on loopback that is healthy, and otherwise does what a test says. */
 final class FakeServer implements AutoCloseable {
-    /** Each look finds another table under the name. */
     private static final String SPEC =
-            "{\"id\":\"table-%1$d\",\"instant\":%1$d,\"schema\":{\"columns\":[],\"key\":[]},\"indexes\":[]}";
+            "{\"id\":\"%s\",\"instant\":%d,\"schema\":{\"columns\":[],\"key\":[]},\"indexes\":[]}";
 
     final List<String> bodies = new CopyOnWriteArrayList<>();
     final List<String> seen = new CopyOnWriteArrayList<>();
+
+    /** Each look finds another table under the name. */
+    volatile boolean replacesTable;
+
     private final AtomicInteger specs = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
@@ -31,9 +34,11 @@ final class FakeServer implements AutoCloseable {
     FakeServer(HttpHandler... steps) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/health", reply(200, "{}"));
-        server.createContext(
-                "/v1/tables/t/spec",
-                exchange -> reply(200, SPEC.formatted(specs.incrementAndGet())).handle(exchange));
+        server.createContext("/v1/tables/t/spec", exchange -> {
+            int look = specs.incrementAndGet();
+            reply(200, SPEC.formatted(replacesTable ? "table-" + look : "t", look))
+                    .handle(exchange);
+        });
         server.createContext("/", exchange -> {
             seen.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tidemark-Seen")));
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));

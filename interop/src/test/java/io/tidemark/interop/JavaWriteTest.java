@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -259,7 +260,8 @@ class JavaWriteTest extends WithJavaCatalog {
         try (var tasks =
                 table.newIncrementalAppendScan().fromSnapshotExclusive(from).planFiles()) {
             assertThat(tasks)
-                    .map(task -> Path.of(task.file().location()).getFileName())
+                    .map(task -> Path.of(task.file().location().replaceFirst("/copies/[0-9a-f]{32}-", "/"))
+                            .getFileName())
                     .containsExactlyInAnyOrderElementsOf(added.stream()
                             .map(file -> Path.of(file.location()).getFileName())
                             .toList());
@@ -277,11 +279,44 @@ class JavaWriteTest extends WithJavaCatalog {
         var own = cluster.client.table("cleaned");
         own.compact();
         assertThat(filesIn(table, "data")).hasSize(3);
+        assertThat(filesIn(table, "copies")).hasSize(2);
         own.clean(Duration.ZERO);
         assertThat(filesIn(table, "data")).hasSize(1);
+        assertThat(filesIn(table, "copies")).isEmpty();
         assertThat(cluster.scan("cleaned")).hasSize(2);
         catalog.dropTable(name("cleaned"), true);
         await().until(() -> filesIn(table, "data").isEmpty());
+    }
+
+    @Test
+    void anAppendSurvivesItsClientDeletingItsFiles() {
+        Table table = create("aborted", KEYED);
+        DataFile file = file(table, 1, "a");
+        table.newAppend().appendFile(file).commit();
+        table.io().deleteFile(file.location());
+        assertThat(cluster.scan("aborted")).containsExactly(List.of("1", "a"));
+    }
+
+    @Test
+    void aRepeatThatIsTooOldToJudgeIsNoRefusal() throws Exception {
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("id", "int", false), new ColumnDefinition("v", "string", false));
+        cluster.client.post("/v1/tables", Map.of("name", "forgotten", "columns", columns, "request_seconds", 2));
+        Table table = catalog.loadTable(name("forgotten"));
+        String request = appendRequest(table, file(table, 1, "a"));
+        assertThat(post(0, "forgotten", request).statusCode()).isEqualTo(200);
+        var own = cluster.client.table("forgotten");
+        HttpResponse<String> reply = await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> {
+                            own.writer().write(UUID.randomUUID().toString(), List.of());
+                            own.clean(null);
+                            return post(0, "forgotten", request);
+                        },
+                        repeat -> repeat.statusCode() != 200);
+        assertThat(reply.statusCode()).isEqualTo(500);
+        assertThat(reply.body()).contains("Cannot tell whether");
+        assertThat(cluster.scan("forgotten")).hasSize(1);
     }
 
     @Test
@@ -305,7 +340,7 @@ class JavaWriteTest extends WithJavaCatalog {
         DataFile late = file(table, 2, "late");
         await().atMost(Duration.ofMinutes(1)).until(() -> {
             cluster.client.table("abandoned").clean(null);
-            return filesIn(table, "data").size() == 1;
+            return filesIn(table, "data").isEmpty();
         });
         assertThatThrownBy(() -> table.newAppend().appendFile(late).commit()).hasMessageContaining("missing");
         assertThat(cluster.scan("abandoned")).containsExactly(List.of("1", "committed"));

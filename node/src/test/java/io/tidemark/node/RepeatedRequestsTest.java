@@ -59,6 +59,26 @@ class RepeatedRequestsTest {
         assertThat(table.get("/rows").column("n")).containsExactly("2");
     }
 
+    @Test
+    void theCopiesOfACreationMakeOneTableOrIndex() {
+        String definition = "{'name': 'u', 'columns': [{'name': 'n', 'type': 'int'}]}";
+        Api own = api.with("Tidemark-Request", "0123456789abcdef".repeat(2));
+        Api other = api.with("Tidemark-Request", "f".repeat(32));
+        JsonNode id = own.post("/v1/tables", definition).ok().get("id");
+        assertThat(own.post("/v1/tables", definition).ok().get("id")).isEqualTo(id);
+        other.post("/v1/tables", definition).fails(409, "exists");
+
+        String index = "{'name': 'i', 'columns': ['n']}";
+        own.table("u").post("/indexes", index).ok();
+        own.table("u").post("/indexes", index).ok();
+        other.table("u").post("/indexes", index).fails(409, "exists");
+
+        api.table("u").delete("").ok();
+        assertThat(own.post("/v1/tables", definition).fails(404, "not_found")).contains("dropped since");
+        api.table("u").get("").fails(404, "not_found");
+        other.post("/v1/tables", definition).ok();
+    }
+
     private Api create() {
         return api.createTable("t", "'key': ['n']", "n int");
     }

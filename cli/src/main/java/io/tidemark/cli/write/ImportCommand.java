@@ -1,5 +1,6 @@
 package io.tidemark.cli.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.Words;
 import io.tidemark.cli.table.NewTableOptions;
 import io.tidemark.client.CommitOutcome;
@@ -67,9 +68,9 @@ public final class ImportCommand extends CommittingCommand {
         }
         CommitOutcome.Done done;
         if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            done = new CommitOutcome.Done(importWhole(client, table, "iceberg"));
+            done = commit(requestId -> importWhole(client, table, "iceberg", requestId));
         } else if (create && needsAllFooters(uris)) {
-            done = new CommitOutcome.Done(importWhole(client, table, "parquet"));
+            done = commit(requestId -> importWhole(client, table, "parquet", requestId));
         } else {
             done = importFiles(client, table, uris, create);
         }
@@ -108,7 +109,7 @@ public final class ImportCommand extends CommittingCommand {
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
-    private long importWhole(TidemarkClient client, Table table, String format) {
+    private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
         if (places.size() > 1 || upsert) {
             throw ErrorCode.INVALID.error(
                     "Cannot import an Iceberg table or a partitioned folder with other places or --upsert. Give it alone, for a new table.");
@@ -121,8 +122,19 @@ public final class ImportCommand extends CommittingCommand {
                 "format",
                 format,
                 "properties",
-                options.asProperties());
-        return client.post("/iceberg/imports", request).path("instant").asLong();
+                options.asProperties(),
+                "request_id",
+                requestId);
+        try {
+            JsonNode reply = client.post("/iceberg/imports", request);
+            return new CommitOutcome.Done(
+                    reply.path("instant").asLong(), reply.path("repeated").asBoolean());
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return new CommitOutcome.Unknown(requestId, e.getMessage());
+        }
     }
 
     private CommitOutcome.Done importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {

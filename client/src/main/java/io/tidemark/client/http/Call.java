@@ -3,6 +3,7 @@ package io.tidemark.client.http;
 import io.tidemark.format.text.MediaType;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lengthy it may take any time, for as long as its server shows signs of life
  * @param seen gives the {@code Tidemark-Seen} header, anew for each attempt
+ * @param tag the {@code Tidemark-Request} header, by which a server knows what an earlier attempt has created
  */
 public record Call(
         String method,
@@ -19,7 +21,8 @@ public record Call(
         byte[] body,
         String accept,
         boolean lengthy,
-        @Nullable Supplier<String> seen) {
+        @Nullable Supplier<String> seen,
+        @Nullable String tag) {
     private static final byte[] NO_BODY = {};
 
     public static Call get(String path) {
@@ -35,19 +38,31 @@ public record Call(
     }
 
     public static Call of(String method, String path, MediaType bodyType, byte[] body) {
-        return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false, null);
+        return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false, null, null);
     }
 
     public Call asLengthy() {
-        return new Call(method, path, bodyType, body, accept, true, seen);
+        return new Call(method, path, bodyType, body, accept, true, seen, tag);
     }
 
     public Call accepting(String mediaType) {
-        return new Call(method, path, bodyType, body, mediaType, lengthy, seen);
+        return new Call(method, path, bodyType, body, mediaType, lengthy, seen, tag);
     }
 
     public Call seeing(Supplier<String> header) {
-        return new Call(method, path, bodyType, body, accept, lengthy, header);
+        return new Call(method, path, bodyType, body, accept, lengthy, header, tag);
+    }
+
+    public Call tagged() {
+        return new Call(
+                method,
+                path,
+                bodyType,
+                body,
+                accept,
+                lengthy,
+                seen,
+                UUID.randomUUID().toString().replace("-", ""));
     }
 
     /** Text as one path segment or query value. */

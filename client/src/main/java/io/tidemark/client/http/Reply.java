@@ -1,5 +1,6 @@
 package io.tidemark.client.http;
 
+import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -55,6 +56,16 @@ public final class Reply extends InputStream {
     public Optional<String> header(String name) {
         return Optional.ofNullable(Objects.requireNonNull(head).getFirstHeader(name))
                 .map(Header::getValue);
+    }
+
+    /** The body of a scan or lookup. An error that a server puts after its last rows is thrown, and never read as one. */
+    public InputStream rows() {
+        boolean json = request.getFirstHeader("Accept").getValue().equals(MediaType.JSON.contentType());
+        return json ? new JsonUntilError(this) : this;
+    }
+
+    boolean isJson() {
+        return header("Content-Type").flatMap(MediaType::find).equals(Optional.of(MediaType.JSON));
     }
 
     void watchWith(Watch next) {

@@ -6,7 +6,6 @@ import dev.failsafe.FailsafeException;
 import dev.failsafe.RetryPolicy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -21,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -40,7 +40,7 @@ public final class Servers {
     private static final Duration LAST_BACKOFF = Duration.ofMillis(250);
     private static final Duration STREAM_SILENCE = Duration.ofSeconds(10);
     private static final int OK = 200;
-    private static final int MAX_ERROR_BYTES = 1 << 16;
+    static final int MAX_ERROR_BYTES = 1 << 16;
 
     /** Takes over a successful reply. Until it returns, a failure still leads to another attempt. */
     public interface Reader<T> {
@@ -187,6 +187,9 @@ public final class Servers {
         if (call.seen() != null) {
             request.setHeader("Tidemark-Seen", call.seen().get());
         }
+        if (call.tag() != null) {
+            request.setHeader("Tidemark-Request", call.tag());
+        }
         if (token != null) {
             request.setHeader("Authorization", "Bearer " + token);
         }
@@ -197,15 +200,19 @@ public final class Servers {
         return request;
     }
 
+    static Optional<TidemarkException> errorIn(byte[] json) throws IOException {
+        JsonNode error = Json.MAPPER.readTree(json);
+        return Stream.of(ErrorCode.values())
+                .filter(code -> code.wireName().equals(error.path("error").asText()))
+                .findFirst()
+                .map(code -> code.error(error.path("message").asText()));
+    }
+
     private static TidemarkException errorOf(Endpoint server, int status, Reply reply) throws IOException {
         byte[] body = reply.readNBytes(MAX_ERROR_BYTES);
-        if (reply.header("Content-Type").flatMap(MediaType::find).equals(Optional.of(MediaType.JSON))) {
-            JsonNode error = Json.MAPPER.readTree(body);
-            for (ErrorCode code : ErrorCode.values()) {
-                if (code.wireName().equals(error.path("error").asText())) {
-                    return code.error(error.path("message").asText());
-                }
-            }
+        Optional<TidemarkException> error = reply.isJson() ? errorIn(body) : Optional.empty();
+        if (error.isPresent()) {
+            return error.get();
         }
         // A proxy's own error says nothing of what the server did.
         ErrorCode code = status >= 500 || status == 429 ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL;

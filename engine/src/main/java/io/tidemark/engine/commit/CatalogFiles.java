@@ -58,8 +58,8 @@ public record CatalogFiles(
         Collections.rotate(parts.subList(parts.size() - sources.size() - partsAfter, parts.size()), -partsAfter);
     }
 
-    /** Returns the files' locations, if the table may read them. */
-    List<String> checkedLocations(String id, ImportPolicy imports) {
+    /** Returns the locations that the commit uses up, if the table may read them: the files', and those that they are copies of. */
+    List<String> checkedLocations(String id, ImportPolicy imports, List<String> originals) {
         if (!id.equals(tableId)) {
             throw ErrorCode.NOT_FOUND.error("The table was dropped during the commit");
         }
@@ -70,7 +70,8 @@ public record CatalogFiles(
                                 paths.uploadOf(vector.slice().location()).equals(Optional.of(deleted.upload)))) {
             throw ErrorCode.INVALID.error("Invalid commit: its deletion vectors are not in its upload");
         }
-        List<String> locations = sources.stream().map(ParquetSource::location).toList();
+        List<String> locations = Stream.concat(sources.stream().map(ParquetSource::location), originals.stream())
+                .toList();
         for (String location : locations) {
             if (!location.equals(
                     location.startsWith(paths.incoming()) ? Locations.requireKey(location) : imports.check(location))) {

@@ -26,7 +26,7 @@ public record NewFollowers(NodeContext context, Server server) {
         try {
             SourceHead head = context.sources().look(source);
             TableHeader header =
-                    new TableHeader(context.scheduler().uniqueName(), table, head.schema(), retention, false);
+                    new TableHeader(vacancy.newId(context.scheduler()), table, head.schema(), retention, false);
             return server.createTable(vacancy, header, List.of(new FollowCommand.BeginFollowing(source, head.uuid())));
         } catch (TidemarkException e) {
             throw switch (e.code()) {

@@ -96,6 +96,10 @@ enum ClientKind {
         return isAtLeast(headers, JAVA, 1, 11);
     }
 
+    static boolean deletesFilesAfter503(Map<String, String> headers) {
+        return dialectOf(headers) == Dialect.JAVA && !keepsFilesAfter503(headers);
+    }
+
     private static boolean isAtLeast(Map<String, String> headers, String library, int major, int minor) {
         Matcher version = VERSION.matcher(headers.getOrDefault(VERSION_HEADER, ""));
         if (!version.lookingAt() || !version.group(1).equals(library)) {

@@ -9,6 +9,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.read.CatalogTable;
@@ -47,7 +48,13 @@ public final class IcebergCatalog {
     private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
     private record Call(
-            Identifier id, Map<String, String> query, ClientKind client, Dialect dialect, byte[] body, Caller caller) {
+            Identifier id,
+            Map<String, String> query,
+            ClientKind client,
+            Dialect dialect,
+            boolean deletesAfter503,
+            byte[] body,
+            Caller caller) {
         String table() {
             return id.table();
         }
@@ -126,13 +133,12 @@ public final class IcebergCatalog {
                     query,
                     ClientKind.of(headers),
                     ClientKind.dialectOf(headers),
+                    ClientKind.deletesFilesAfter503(headers),
                     body,
                     caller);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client, call.dialect);
-                case "POST /imports" ->
-                    Reply.ofOwnRoute(() ->
-                            Json.object().put("instant", importer.run(ImportRequest.of(call.json()), caller)));
+                case "POST /imports" -> Reply.ofOwnRoute(() -> importTable(call));
                 case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call.json()));
                 default -> route(method, path, call);
             };
@@ -180,8 +186,9 @@ public final class IcebergCatalog {
         ClientKind client = Objects.requireNonNullElse(parsed.warehouse(), call.client);
         return endpointOf(method, parsed)
                 .map(routes::get)
-                .map(route ->
-                        inIcebergTerms(route, new Call(id, call.query, client, call.dialect, call.body, call.caller)))
+                .map(route -> inIcebergTerms(
+                        route,
+                        new Call(id, call.query, client, call.dialect, call.deletesAfter503, call.body, call.caller)))
                 .orElseGet(() -> unsupported(method, path));
     }
 
@@ -233,6 +240,12 @@ public final class IcebergCatalog {
         return loadAfterChange(request.table(), call);
     }
 
+    private JsonNode importTable(Call call) {
+        ReportedCommit.Report report = importer.run(ImportRequest.of(call.json()), call.caller);
+        ObjectNode reply = Json.object().put("instant", report.instant());
+        return report.repeated() ? reply.put("repeated", true) : reply;
+    }
+
     private JsonNode exportable(JsonNode request) {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
@@ -256,7 +269,8 @@ public final class IcebergCatalog {
 
     private Reply commit(Call call) {
         FollowedTable.refuseWrite(server, call.table());
-        Optional<TableCommitter.Appended> appended = committer.commit(call.table(), call.json(), call.caller);
+        Optional<TableCommitter.Appended> appended =
+                committer.commit(call.table(), call.json(), call.caller, call.deletesAfter503);
         try {
             return loadAfterChange(call.table(), call);
         } catch (RuntimeException e) {
@@ -269,7 +283,7 @@ public final class IcebergCatalog {
     }
 
     private Reply dropTable(Call call) {
-        TableState table = server.table(call.table());
+        TableState table = server.tableToDrop(call.table());
         server.dropTable(
                 table,
                 table.following() == null && !Boolean.parseBoolean(call.query.get("purgeRequested")),

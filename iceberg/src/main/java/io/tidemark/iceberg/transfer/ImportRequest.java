@@ -7,15 +7,22 @@ import io.tidemark.iceberg.metadata.Json;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for a new table made of existing files.
  *
  * @param source an Iceberg table's metadata file or folder, or else a folder of Parquet files
  * @param properties as when a client creates a table
+ * @param requestId of the table's first commit
  */
-public record ImportRequest(String table, String source, boolean iceberg, Map<String, String> properties) {
-    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?}}. */
+public record ImportRequest(
+        String table,
+        String source,
+        boolean iceberg,
+        Map<String, String> properties,
+        @Nullable String requestId) {
+    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?, "request_id"?}}. */
     public static ImportRequest of(JsonNode json) {
         return Json.read(
                 "import",
@@ -23,7 +30,8 @@ public record ImportRequest(String table, String source, boolean iceberg, Map<St
                         JsonUtil.getString("table", json),
                         JsonUtil.getString("source", json),
                         isIceberg(JsonUtil.getString("format", json)),
-                        json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of()));
+                        json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of(),
+                        JsonUtil.getStringOrNull("request_id", json)));
     }
 
     /** From the protocol's request to register a table. */
@@ -31,7 +39,11 @@ public record ImportRequest(String table, String source, boolean iceberg, Map<St
         return Json.read(
                 "registration",
                 () -> new ImportRequest(
-                        table, IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)), true, Map.of()));
+                        table,
+                        IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)),
+                        true,
+                        Map.of(),
+                        null));
     }
 
     private static boolean isIceberg(String format) {

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.transfer;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
@@ -9,6 +10,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.ParquetSource;
@@ -20,6 +22,7 @@ import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -27,6 +30,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +49,32 @@ public final class Importer {
         this.policy = policy;
     }
 
-    /** Returns the instant of the import. */
-    public long run(ImportRequest request, Caller caller) {
+    public ReportedCommit.Report run(ImportRequest request, Caller caller) {
+        try {
+            TableState state = server.createOnce(request.table(), caller, () -> create(request, caller));
+            return new ReportedCommit.Report(
+                    state.snapshots().isEmpty()
+                            ? state.instant()
+                            : state.snapshots().firstKey(),
+                    false);
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.EXISTS || !(request.requestId() instanceof String id)) {
+                throw e;
+            }
+            return server.findTable(request.table()).stream()
+                    .flatMapToLong(table -> table.ledger().judge(new Ledger.Claim(id, List.of(), List.of())).stream())
+                    .mapToObj(first -> new ReportedCommit.Report(first, true))
+                    .findAny()
+                    .orElseThrow(() -> e);
+        }
+    }
+
+    private TableState create(ImportRequest request, Caller caller) {
         Names.check("table", request.table());
         FreeName vacancy = server.vacancy(request.table(), caller);
         ForeignTable foreign = read(request);
         TableHeader plain = TableHeaders.of(
-                context.scheduler().uniqueName(),
+                vacancy.newId(context.scheduler()),
                 request.table(),
                 foreign.schema(),
                 foreign.lastColumnId(),
@@ -60,9 +83,10 @@ public final class Importer {
         TableHeader header = pathColumns.isEmpty()
                 ? plain
                 : plain.withProperties(plain.properties().plus(PathColumns.PROPERTY, pathColumns));
-        List<Command> first = foreign.files().isEmpty() ? List.of() : List.of(commitOf(header, foreign.files()));
-        TableState state = server.createTable(vacancy, header, first);
-        return state.snapshots().isEmpty() ? state.instant() : state.snapshots().firstKey();
+        String requestId = Objects.requireNonNullElse(request.requestId(), "import-" + header.id());
+        List<Command> first =
+                foreign.files().isEmpty() ? List.of() : List.of(commitOf(requestId, header, foreign.files()));
+        return server.createTable(vacancy, header, first);
     }
 
     private ForeignTable read(ImportRequest request) {
@@ -77,7 +101,7 @@ public final class Importer {
         }
     }
 
-    private Commit commitOf(TableHeader table, List<ForeignTable.File> files) {
+    private Commit commitOf(String requestId, TableHeader table, List<ForeignTable.File> files) {
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(
                         files.stream()
@@ -98,7 +122,7 @@ public final class Importer {
         SnapshotTerms terms = deleted == null
                 ? SnapshotTerms.NONE
                 : new SnapshotTerms(0, Map.of("operation", DataOperations.OVERWRITE), null);
-        return Commit.of("import-" + table.id(), new CatalogFiles(table.id(), sources, deleted, terms), false);
+        return Commit.of(requestId, new CatalogFiles(table.id(), sources, deleted, terms), false);
     }
 
     private CatalogFiles.@Nullable Deleted storeVectors(TableHeader table, List<ForeignTable.File> files) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.UpdateRequirement;
@@ -71,6 +72,11 @@ final class Append {
         return state.ledger()
                 .judge(new Ledger.Claim(requestId(), List.of(), List.of()))
                 .isPresent();
+    }
+
+    /** A client numbers its snapshot after the latest that it has seen, so no copy of the request committed before that instant. */
+    boolean mayBeForgottenIn(TableState state) {
+        return snapshots.getFirst().sequenceNumber() < state.ledger().voidBefore();
     }
 
     /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
@@ -123,7 +129,7 @@ final class Append {
                 Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots)));
     }
 
-    Commit toCommit(NodeContext context, TableSpec table, ClientFiles files, SnapshotTerms terms) {
+    Commit toCommit(NodeContext context, TableSpec table, ClientFiles files, SnapshotTerms terms, OwnCopies copies) {
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }
@@ -138,8 +144,13 @@ final class Append {
         List<String> after = asInput(() -> deletes.after(sources));
         List<String> parts =
                 Stream.concat(asInput(deletes::before).stream(), after.stream()).toList();
+        List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
+        List<String> copied = IntStream.range(0, sources.size())
+                .filter(i -> !kept.get(i).equals(sources.get(i)))
+                .mapToObj(i -> sources.get(i).location())
+                .toList();
         return new Commit(
-                requestId(), parts, List.of(), true, new CatalogFiles(table.id(), sources, null, terms, after.size()));
+                requestId(), parts, copied, true, new CatalogFiles(table.id(), kept, null, terms, after.size()));
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
@@ -38,6 +39,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,17 +79,17 @@ public final class TableCommitter {
     /** @param snapshot as the client sent it */
     public record Appended(TableHeader table, org.apache.iceberg.Snapshot snapshot) {}
 
-    /** Returns the append that is now in the table, if the commit had one. */
-    public Optional<Appended> commit(String table, JsonNode body, Caller caller) {
+    /** Returns the append that is now in the table, if the commit had one. See {@link OwnCopies} for the flag. */
+    public Optional<Appended> commit(String table, JsonNode body, Caller caller, boolean deletesAfter503) {
         UpdateTableRequest request = Json.read("commit", () -> UpdateTableRequestParser.fromJson(body));
         Updates updates = new Updates(request.updates());
         try {
             TableHeader header;
             if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
-                header = createStaged(table, updates, caller);
+                header = createStaged(table, updates, caller, deletesAfter503);
             } else {
                 TableState state = server.table(table);
-                update(state, updates, request.requirements(), caller);
+                update(state, updates, request.requirements(), caller, deletesAfter503);
                 header = state.header();
             }
             return updates.snapshots.reversed().stream().findFirst().map(last -> new Appended(header, last));
@@ -100,7 +102,7 @@ public final class TableCommitter {
     }
 
     /** The table appears with its first rows, or not at all. */
-    private TableHeader createStaged(String name, Updates updates, Caller caller) {
+    private TableHeader createStaged(String name, Updates updates, Caller caller, boolean deletesAfter503) {
         String id = Objects.requireNonNullElse(updates.uuid, "").replace("-", "");
         if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
             throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
@@ -127,13 +129,25 @@ public final class TableCommitter {
                     }
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
                     server.createTable(
-                            vacancy, header, List.of(append.toCommit(context, empty, files, append.termsInNewTable())));
+                            vacancy,
+                            header,
+                            List.of(append.toCommit(
+                                    context,
+                                    empty,
+                                    files,
+                                    append.termsInNewTable(),
+                                    new OwnCopies(context, header, deletesAfter503))));
                     discard(files);
                 });
         return header;
     }
 
-    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Caller caller) {
+    private void update(
+            TableState state,
+            Updates updates,
+            List<UpdateRequirement> requirements,
+            Caller caller,
+            boolean deletesAfter503) {
         // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
         Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
         if (append != null && append.committedIn(state)) {
@@ -159,11 +173,28 @@ public final class TableCommitter {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
         SnapshotTerms terms = append.terms(state, requirements);
-        unlessDone(() -> append.committedIn(server.table(state.name())), () -> {
+        OwnCopies copies = new OwnCopies(context, state.header(), deletesAfter503);
+        try {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.execute(state, append.toCommit(context, state.spec(), files, terms), caller);
+            server.execute(state, append.toCommit(context, state.spec(), files, terms, copies), caller);
             discard(files);
-        });
+        } catch (TidemarkException e) {
+            // The first copy of a repeated request takes the manifests with it, and later the files.
+            TableState now = server.table(state.name());
+            if (now.id().equals(state.id()) && append.committedIn(now)) {
+                return;
+            }
+            throw causedByMissingObject(e) && append.mayBeForgottenIn(now)
+                    ? ErrorCode.EXPIRED.error(
+                            "Cannot tell whether the append committed, since it is older than the time for which requests are remembered. "
+                                    + e.getMessage(),
+                            e)
+                    : e;
+        }
+    }
+
+    private static boolean causedByMissingObject(@Nullable Throwable error) {
+        return error != null && (error instanceof MissingObjectException || causedByMissingObject(error.getCause()));
     }
 
     /** A repeated request can fail just because its first copy succeeded, and took the manifests with it. */

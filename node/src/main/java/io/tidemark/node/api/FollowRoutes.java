@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.follow.NewFollowers;
@@ -64,8 +65,10 @@ record FollowRoutes(NodeContext context, Server server) {
         SourceName source = new SourceName(request.text("catalog"), request.text("source"));
         Retention retention = Retention.DEFAULT.withInstantSeconds(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()));
-        TableState table = new NewFollowers(context, server)
-                .create(request.text("table"), source, retention, exchange::clientWaiting);
+        String name = request.text("table");
+        Caller caller = new HttpCaller(exchange);
+        TableState table = server.createOnce(
+                name, caller, () -> new NewFollowers(context, server).create(name, source, retention, caller));
         LOG.info("Table {} with id {} follows {}", table.name(), table.id(), source);
         return Views.of(server).table(table);
     }

@@ -42,7 +42,7 @@ public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLaten
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         Reply reply = catalog.handle(
-                exchange.method(), path, exchange.query(), exchange.headers(), body, exchange::clientWaiting);
+                exchange.method(), path, exchange.query(), exchange.headers(), body, new HttpCaller(exchange));
         if (reply.status() == 200) {
             catalog.committedTo(exchange.method(), path)
                     .ifPresent(table -> latencies.record(table, startMillis, clock.since(startNanos)));

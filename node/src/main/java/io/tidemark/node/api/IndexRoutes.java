@@ -55,7 +55,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     private Object create(Exchange exchange) {
         Fields request = exchange.fields("name", "columns", "include", "layout", RATE);
         IndexPlanned plan = new IndexPlanned(
-                scheduler.uniqueName(),
+                new HttpCaller(exchange).requestTag().orElseGet(scheduler::uniqueName),
                 request.text("name"),
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AddColumn;
@@ -58,13 +59,17 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()),
                 request.value("erase_seconds").isEmpty());
         TableDefinition definition = new TableDefinition(request.text("name"), schema, retention);
-        TableState table = server.createTable(server.vacancy(definition.name(), exchange::clientWaiting), definition);
+        Caller caller = new HttpCaller(exchange);
+        TableState table = server.createOnce(
+                definition.name(),
+                caller,
+                () -> server.createTable(server.vacancy(definition.name(), caller), definition));
         LOG.info("Created table {} with id {}", table.name(), table.id());
         return views().table(table);
     }
 
     private Object drop(Exchange exchange) {
-        Target.of(server, exchange).drop();
+        Target.drop(server, exchange);
         LOG.info("Dropped table {}", Paths.table(exchange));
         return Map.of();
     }

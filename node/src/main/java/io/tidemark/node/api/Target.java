@@ -6,6 +6,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Command;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,12 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
         return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
     }
 
-    void drop() {
-        if (seen instanceof Long instant) {
-            server.dropTableAsOf(table, instant, caller);
+    static void drop(Server server, Exchange exchange) {
+        if (isNamedById(exchange)) {
+            Target target = of(server, exchange);
+            server.dropTableAsOf(target.table, Objects.requireNonNull(target.seen), target.caller);
         } else {
-            server.dropTable(table, false, caller);
+            server.dropTable(server.tableToDrop(Paths.table(exchange)), false, exchange::clientWaiting);
         }
     }
 

@@ -55,7 +55,7 @@ record WriteRoutes(
     }
 
     private String upload(Exchange exchange) {
-        TableState state = server.table(Paths.table(exchange));
+        TableState state = Target.of(server, exchange).table();
         Following.refuseWrite(state);
         TableSpec table = state.spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));

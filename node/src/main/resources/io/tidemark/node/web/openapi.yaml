@@ -31,6 +31,7 @@ paths:
     post:
       operationId: createTable
       summary: Create a table
+      parameters: [{$ref: "#/components/parameters/request"}]
       requestBody:
         required: true
         content:
@@ -53,6 +54,7 @@ paths:
     post:
       operationId: follow
       summary: Make a table that follows an Iceberg table in its own catalog
+      parameters: [{$ref: "#/components/parameters/request"}]
       requestBody:
         required: true
         content:
@@ -203,6 +205,7 @@ paths:
       summary: Upload rows, or the keys of rows to delete, for a later commit
       parameters:
         - {name: kind, in: query, schema: {enum: [rows, deletes], type: string, default: rows}}
+        - {$ref: "#/components/parameters/seen"}
       requestBody:
         required: true
         content:
@@ -228,6 +231,7 @@ paths:
       summary: Commit parts and files atomically
       description: After a 503 or no reply the outcome is unknown. Repeat the request with the same request_id.
         The table's sequencer marks its replies, here and to getSpec, with the header Tidemark-Sequencer.
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         required: true
         content:
@@ -318,6 +322,41 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Rows"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/dropped:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: listDropped
+      summary: List the dropped tables of this name whose rows are kept, since their drop may have been a late copy
+      responses:
+        "200":
+          description: The tables
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tables]
+                properties:
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, kept_until]
+                      properties:
+                        id: {type: string}
+                        kept_until: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/dropped/rows:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: scanDropped
+      summary: Read the rows that a dropped table had
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/indexes:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -338,7 +377,7 @@ paths:
     post:
       operationId: createIndex
       summary: Start to build an index
-      parameters: [{$ref: "#/components/parameters/seen"}]
+      parameters: [{$ref: "#/components/parameters/seen"}, {$ref: "#/components/parameters/request"}]
       requestBody:
         required: true
         content:
@@ -573,6 +612,11 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
     index: {name: index, in: path, required: true, schema: {type: string}}
+    request:
+      name: Tidemark-Request
+      in: header
+      description: Random, and the same for every attempt. A repeat then succeeds if an earlier attempt created the table or index.
+      schema: {type: string, pattern: "^[0-9a-f]{32}$"}
     seen:
       name: Tidemark-Seen
       in: header

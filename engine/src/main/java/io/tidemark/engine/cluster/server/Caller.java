@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import java.util.Optional;
 
 /**
  * Whoever asked for a change. A request may have lain in a frozen server's socket since before what the server now sees.
@@ -12,6 +13,11 @@ public interface Caller {
     Caller PRESENT = () -> true;
 
     boolean waiting();
+
+    /** 32 random hex digits that all copies of one request share, if its sender gives them. */
+    default Optional<String> requestTag() {
+        return Optional.empty();
+    }
 
     /** Call it after reading what the change is bound to, never before. */
     default void checkWaiting() {

@@ -1,4 +1,19 @@
 package io.tidemark.engine.cluster.server;
 
-/** A table name that was seen to be free. Only one table can fill it, so a late request cannot fill it again. */
-public record FreeName(int generation) {}
+import io.tidemark.core.Scheduler;
+
+/**
+ * A table name that was seen to be free. Only one table can fill it, so a late request cannot fill it again.
+ *
+ * @param idEnding how the new table's id ends, so that another copy of the request can tell that the table is its own
+ */
+public record FreeName(int generation, String idEnding) {
+    public FreeName(int generation) {
+        this(generation, "");
+    }
+
+    /** Each copy gets its own, since one that fails may leave a half-made table. */
+    public String newId(Scheduler scheduler) {
+        return scheduler.uniqueName().substring(idEnding.length()) + idEnding;
+    }
+}

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
@@ -43,6 +44,8 @@ public final class Server implements AutoCloseable {
     private final HostedTables tables;
     private final StepDownPolicy stepDown;
     private final TableMaker maker;
+    private final RepeatedCreations creations;
+    private final DropsByName dropsByName;
 
     public Server(NodeContext node, String url, ImportPolicy imports) {
         this(node, url, imports, Membership.UNKNOWN);
@@ -66,6 +69,8 @@ public final class Server implements AutoCloseable {
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
+        this.creations = new RepeatedCreations(host, tables);
+        this.dropsByName = new DropsByName(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
 
@@ -103,7 +108,7 @@ public final class Server implements AutoCloseable {
     }
 
     public TableState createTable(FreeName vacancy, TableDefinition definition) {
-        String id = host.node().scheduler().uniqueName();
+        String id = vacancy.newId(host.node().scheduler());
         return createTable(
                 vacancy,
                 new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false),
@@ -117,7 +122,12 @@ public final class Server implements AutoCloseable {
 
     /** Throws {@code exists} if a table has the name. */
     public FreeName vacancy(String name, Caller caller) {
-        return maker.vacancy(name, caller);
+        return creations.bind(name, maker.vacancy(name, caller), caller);
+    }
+
+    /** Returns the table that {@code create} makes, or that an earlier copy of the caller's request made. */
+    public TableState createOnce(String name, Caller caller, Supplier<TableState> create) {
+        return creations.once(name, caller, create);
     }
 
     /** One listing of the store, which opens no table. */
@@ -224,8 +234,21 @@ public final class Server implements AutoCloseable {
         return tables.hosted(table.id()).execute(command, table, caller);
     }
 
+    /** As {@link #table}, for a drop that gives only a name. */
+    public TableState tableToDrop(String name) {
+        return findTable(name).orElseThrow(() -> {
+            dropsByName.missed(name);
+            return noSuchTable(name);
+        });
+    }
+
+    public DropsByName dropsByName() {
+        return dropsByName;
+    }
+
     /** @param keepFiles leaves the table's objects on the store */
     public void dropTable(TableState table, boolean keepFiles, Caller caller) {
+        dropsByName.keepIfInDoubt(table);
         tables.hosted(table.id()).drop(new DropTable(keepFiles), table, caller);
     }
 

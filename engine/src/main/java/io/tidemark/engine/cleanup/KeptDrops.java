@@ -1,0 +1,69 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Dropped tables whose rows stay for a while. A drop that gives only a name may be a late copy of an earlier drop of that
+ * name, and no server can tell that from a new request.
+ *
+ * <pre>
+ * catalog/@kept/NAME/ID-MILLIS   the table stays until that time
+ * catalog/@missed/NAME           a drop once found no table of this name
+ * </pre>
+ */
+public record KeptDrops(ObjectStore store) {
+    private static final String KEPT = "catalog/@kept/";
+    private static final String MISSED = "catalog/@missed/";
+
+    /** Servers come back to a dropped table for nearly two days. */
+    private static final Duration LONGEST = Duration.ofDays(1);
+
+    public record Kept(String id, long untilMillis) {}
+
+    public void noteMiss(String name) {
+        store.putIfAbsent(MISSED + name, new byte[0]);
+    }
+
+    public boolean wasMissed(String name) {
+        return store.stat(MISSED + name).isPresent();
+    }
+
+    /** Call it before the drop. */
+    public void keep(TableState table, long nowMillis) {
+        // The pauses between those visits double, and the period of erasure must hold.
+        long seconds = Math.min(LONGEST.toSeconds(), table.header().retention().eraseSeconds() / 2);
+        store.putIfAbsent(location(table.name(), new Kept(table.id(), nowMillis + seconds * 1000)), new byte[0]);
+    }
+
+    public List<Kept> named(String name) {
+        return store.list(KEPT + name + "/", Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .map(location -> new Kept(
+                        location.substring(location.lastIndexOf('/') + 1, location.lastIndexOf('-')),
+                        Long.parseLong(location.substring(location.lastIndexOf('-') + 1))))
+                .toList();
+    }
+
+    /** Returns false while the dropped table's objects must stay. */
+    public boolean release(TableState dropped, long nowMillis) {
+        List<Kept> own = named(dropped.name()).stream()
+                .filter(kept -> kept.id().equals(dropped.id()))
+                .toList();
+        if (own.stream().anyMatch(kept -> kept.untilMillis() > nowMillis)) {
+            return false;
+        }
+        if (!own.isEmpty()) {
+            store.delete(
+                    own.stream().map(kept -> location(dropped.name(), kept)).toList());
+        }
+        return true;
+    }
+
+    private static String location(String name, Kept kept) {
+        return KEPT + name + "/" + kept.id() + "-" + kept.untilMillis();
+    }
+}

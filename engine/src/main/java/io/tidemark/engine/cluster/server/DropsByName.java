@@ -1,0 +1,84 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cleanup.KeptDrops;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Drops that do not say which table of a name they mean, and the rows that {@link KeptDrops} keeps for them. */
+public final class DropsByName {
+    private final Host host;
+    private final HostedTables tables;
+    private final KeptDrops kept;
+
+    DropsByName(Host host, HostedTables tables) {
+        this.host = host;
+        this.tables = tables;
+        this.kept = new KeptDrops(host.node().store());
+    }
+
+    /** Another copy of a drop that finds nothing may come when there is a table. */
+    void missed(String name) {
+        if (Names.valid(name)) {
+            kept.noteMiss(name);
+        }
+    }
+
+    void keepIfInDoubt(TableState table) {
+        boolean hadForerunner = host.liveNames()
+                .catalog()
+                .latest(table.name())
+                .filter(entry -> entry.tableId().equals(table.id()) && entry.generation() > 0)
+                .isPresent();
+        if (table.following() == null && (hadForerunner || kept.wasMissed(table.name()))) {
+            kept.keep(table, host.node().scheduler().nowMillis());
+        }
+    }
+
+    /** The dropped tables of this name that still have their rows. */
+    public List<KeptDrops.Kept> kept(String name) {
+        return marked(name).stream()
+                .filter(table -> stateOf(table.id()).isPresent())
+                .toList();
+    }
+
+    /** As it was when it was dropped. */
+    public TableState state(String name, String id) {
+        Supplier<RuntimeException> gone =
+                () -> ErrorCode.NOT_FOUND.error("No rows are kept of a table '" + name + "' with the id " + id);
+        if (marked(name).stream().noneMatch(table -> table.id().equals(id))) {
+            throw gone.get();
+        }
+        return stateOf(id).orElseThrow(gone);
+    }
+
+    public TableReader reader(TableState dropped) {
+        return new TableReader(host.node(), new TableSource() {
+            @Override
+            public TableState fresh() {
+                return dropped;
+            }
+
+            @Override
+            public void reportDamagedRun(long indexId, String location) {
+                throw new IllegalStateException("A dropped table has no index");
+            }
+        });
+    }
+
+    private List<KeptDrops.Kept> marked(String name) {
+        return Names.valid(name) ? kept.named(name) : List.of();
+    }
+
+    /** The drop may have failed, and a server of an older release empties a dropped table at once. */
+    private Optional<TableState> stateOf(String id) {
+        return Optional.of(tables.hosted(id).timeline().fresh().state())
+                .filter(state -> state.header().dropped() && !Committed.neverWritten(state));
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.iceberg.write;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import io.tidemark.timeline.state.TableHeader;
+import java.util.List;
+import org.apache.iceberg.TableProperties;
+
+/**
+ * Copies the files that a client wrote for a commit. A client deletes them if it takes its commit for failed, which a proxy's
+ * error can make it do after the commit has landed.
+ *
+ * @param deletesAfter503 the client does that after a common error, and not only after a rare one
+ */
+record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503) {
+    /** Copying more could outlast the client's patience, which is worth it only where the danger is common. */
+    private static final long MOST_BYTES = 1L << 30;
+
+    private static final int PARALLEL_COPIES = 8;
+    private static final int LONGEST_NAME = 100;
+    private static final int READ_BYTES = 4 << 20;
+    private static final long MOST_BYTES_IN_MEMORY = 64 << 20;
+
+    /** The files to commit, in the same order. */
+    List<ParquetSource> inPlaceOf(List<ParquetSource> files) {
+        long bytes = files.stream()
+                .filter(this::atRisk)
+                .mapToLong(ParquetSource::size)
+                .sum();
+        return bytes > MOST_BYTES && !deletesAfter503
+                ? files
+                : context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
+    }
+
+    /** Other files from outside the store were there before the commit, so its failure does not delete them. */
+    private boolean atRisk(ParquetSource file) {
+        return !file.outsideStore()
+                || (deletesAfter503 && table.properties().containsKey(TableProperties.WRITE_DATA_LOCATION));
+    }
+
+    private ParquetSource copyOf(ParquetSource file) {
+        // Cleanup treats it as it does the client's files, so it goes if it is never committed.
+        String location = new TablePaths(table.id()).incoming() + "copies/"
+                + context.scheduler().uniqueName() + "-" + nameOf(file);
+        ObjectInfo copy = HeapGate.during(
+                context.scheduler(),
+                Math.min(2 * file.size(), MOST_BYTES_IN_MEMORY),
+                "a copy of " + file.location(),
+                () -> copy(file, location));
+        return new ParquetSource(
+                location,
+                file.size(),
+                copy.etag(),
+                file.footerLength(),
+                file.footerChecksum(),
+                file.rows(),
+                file.binding(),
+                file.digest());
+    }
+
+    /** The end of its name, in characters that every store takes. */
+    private static String nameOf(ParquetSource file) {
+        String name = file.location().substring(file.location().lastIndexOf('/') + 1);
+        return name.substring(Math.max(0, name.length() - LONGEST_NAME)).replaceAll("[^A-Za-z0-9._-]", "_");
+    }
+
+    private ObjectInfo copy(ParquetSource file, String location) {
+        ObjectStore store = context.store();
+        try (Upload upload = store.upload(location)) {
+            for (long offset = 0; offset < file.size(); offset += READ_BYTES) {
+                byte[] bytes = store.read(
+                        new Slice(file.location(), offset, Math.min(READ_BYTES, file.size() - offset)), file.etag());
+                upload.write(bytes, 0, bytes.length);
+            }
+            upload.finish();
+        }
+        return store.stat(location)
+                .filter(stored -> stored.size() == file.size())
+                .orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error("The store did not keep the copy of " + file.location()));
+    }
+}
