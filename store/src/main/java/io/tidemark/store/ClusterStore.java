@@ -113,7 +113,7 @@ public final class ClusterStore implements ObjectStore {
     public ImportPolicy importPolicy(List<URI> allowed) {
         List<URI> own = new ArrayList<>();
         for (ObjectStore member : members) {
-            Stream.concat(LOG_FOLDERS.stream(), Stream.of(TABLES, INCOMING, LayoutDescriptor.FOLDER))
+            Stream.concat(LOG_FOLDERS.stream(), Stream.of(TABLES, INCOMING, "witness/", LayoutDescriptor.FOLDER))
                     .forEach(folder -> own.add(URI.create(member.uriOf(folder))));
         }
         return new ImportPolicy(allowed.stream().map(imports::withoutEndpoint).toList(), own);

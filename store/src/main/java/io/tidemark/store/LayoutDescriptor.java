@@ -46,8 +46,8 @@ final class LayoutDescriptor {
     private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
     private static final Envelope WITH_UPLOADS_FORMAT = new Envelope("TMLY", 2);
     /** Narrow, since a new cluster may be set up in a place that has its user's own folders. */
-    private static final Pattern OWN_OBJECT =
-            Pattern.compile("layout/marks/.*|nodes/\\p{XDigit}+|catalog/(@.*|[^/]+/[0-9]+)|tables/\\p{XDigit}{32}/.*");
+    private static final Pattern OWN_OBJECT = Pattern.compile(
+            "layout/marks/.*|nodes/\\p{XDigit}+|catalog/(@.*|[^/]+/[0-9]+)|(tables|witness)/\\p{XDigit}{32}/.*|witness/@.*");
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -99,7 +99,7 @@ final class LayoutDescriptor {
         boolean used = (claimed ? wanted.addresses() : List.of(wanted.main()))
                 .stream()
                         .map(stores)
-                        .flatMap(store -> Stream.of(StorePlace.MARKS, "nodes/", "catalog/", "tables/")
+                        .flatMap(store -> Stream.of(StorePlace.MARKS, "nodes/", "catalog/", "tables/", "witness/")
                                 .flatMap(folder -> store.list(folder, 1).stream()))
                         .anyMatch(found -> OWN_OBJECT.matcher(found.location()).matches());
         if (used && !hasDescriptor(main)) {
@@ -113,7 +113,7 @@ final class LayoutDescriptor {
         ObjectStore main = stores.apply(wanted.main());
         try (SystemScheduler scheduler = new SystemScheduler()) {
             Relocation relocation = new Relocation(decode(wanted.main(), main), wanted, stores, scheduler);
-            if (!wanted.mustExist() && relocation.hasTheSameShape() && relocation.isOfACopy()) {
+            if (relocation.hasTheSameShape() && relocation.isOfACopy()) {
                 requireDistinct(wanted);
                 checkClaims(wanted, stores, false, address -> true);
                 main.put(DESCRIPTOR, encode(wanted));

@@ -244,6 +244,7 @@ final class Mutations {
                     FollowMutations.ALL,
                     PlanMutations.ALL,
                     EntryMutations.ALL,
+                    LossMutations.ALL,
                     GrowthMutations.ALL,
                     EvidenceMutations.ALL)
             .flatMap(List::stream)

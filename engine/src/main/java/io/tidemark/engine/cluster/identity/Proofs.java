@@ -24,6 +24,8 @@ public final class Proofs implements AutoCloseable {
 
     private static final Duration KEPT_FOR = Duration.ofSeconds(15);
 
+    private static final Duration LONGEST_CLOSE = Duration.ofSeconds(1);
+
     private record Proof(String name, long writtenNanos) {}
 
     private final ObjectStore store;
@@ -65,7 +67,7 @@ public final class Proofs implements AutoCloseable {
     @Override
     public void close() {
         lifetime.end();
-        remove(kept.stream().sorted().toList());
+        scheduler.awaitDone(scheduler.start(() -> remove(kept.stream().sorted().toList())), LONGEST_CLOSE);
     }
 
     /** One that is left behind proves nothing, since nobody shows it again. */
