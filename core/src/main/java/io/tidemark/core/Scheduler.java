@@ -121,7 +121,7 @@ public interface Scheduler {
     default <A, B> List<B> map(List<A> inputs, int parallelism, Function<? super A, ? extends B> function) {
         List<B> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
         AtomicInteger next = new AtomicInteger();
-        AtomicReference<RuntimeException> failure = new AtomicReference<>();
+        AtomicReference<Throwable> failure = new AtomicReference<>();
         Runnable drain = () -> {
             try {
                 for (int i = next.getAndIncrement();
@@ -130,7 +130,7 @@ public interface Scheduler {
                     giveWay();
                     results.set(i, function.apply(inputs.get(i)));
                 }
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | VirtualMachineError | LinkageError e) {
                 failure.compareAndSet(null, e);
             }
         };
@@ -142,8 +142,10 @@ public interface Scheduler {
         for (CompletableFuture<?> other : others) {
             await(other);
         }
-        RuntimeException failed = failure.get();
-        if (failed != null) {
+        if (failure.get() instanceof RuntimeException failed) {
+            throw failed;
+        }
+        if (failure.get() instanceof Error failed) {
             throw failed;
         }
         return results;

@@ -64,7 +64,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public void after(Duration delay, Runnable work) {
-        timer.schedule(() -> start(work), delay.toNanos(), TimeUnit.NANOSECONDS);
+        timer.schedule(reportingErrors(() -> start(work)), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -88,13 +88,36 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<?> start(Runnable work) {
+        return start(work, isUrgent.get() ? urgentThreads : threads);
+    }
+
+    @Override
     public CompletableFuture<?> startUrgently(Runnable work) {
+        return start(work, urgentThreads);
+    }
+
+    private CompletableFuture<?> start(Runnable work, ExecutorService pool) {
+        Runnable watched = reportingErrors(work);
         return fork(
                 () -> {
-                    work.run();
+                    watched.run();
                     return true;
                 },
-                urgentThreads);
+                pool);
+    }
+
+    /** Nobody may be waiting for such work, so a future would hide an Error that has ended a loop for good. */
+    private static Runnable reportingErrors(Runnable work) {
+        return () -> {
+            try {
+                work.run();
+            } catch (Error e) {
+                Thread thread = Thread.currentThread();
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+                throw e;
+            }
+        };
     }
 
     private <T> CompletableFuture<T> fork(Supplier<T> work, ExecutorService pool) {

@@ -78,7 +78,7 @@ public final class Lifetime {
         try {
             step.run();
             return true;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | VirtualMachineError | LinkageError e) {
             if (!alive()) {
                 return false;
             }

@@ -30,6 +30,9 @@ public final class NodeCommand implements Callable<Integer> {
             "showThreadName", "false",
             "showShortLogName", "true");
 
+    /** As with the JVM's ExitOnOutOfMemoryError. */
+    static final int EXIT_ON_ERROR = 3;
+
     @Mixin
     private NodeOptions options;
 
@@ -45,6 +48,7 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         LOG_FORMAT.forEach(
                 (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::exitOnError);
         Node node;
         try {
             if (options.role.works() && options.slots(false) > 1) {
@@ -61,5 +65,16 @@ public final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
         new CountDownLatch(1).await();
         return 0;
+    }
+
+    /** The node would look healthy with part of its work dead. Others take over from one that is gone. */
+    private static void exitOnError(Thread thread, Throwable failure) {
+        try {
+            LoggerFactory.getLogger(Node.class).error("Thread {} has failed", thread.getName(), failure);
+        } finally {
+            if (failure instanceof Error) {
+                Runtime.getRuntime().halt(EXIT_ON_ERROR);
+            }
+        }
     }
 }
