@@ -24,7 +24,8 @@ record TimeTravel(Server server, Scheduler scheduler) {
             found = server.source(table).instantAt(millis);
         } else {
             // The times of events never go back.
-            if (table.history().lastEntry().getValue().timeMillis() <= millis) {
+            if (table.history().isEmpty()
+                    || table.history().lastEntry().getValue().timeMillis() <= millis) {
                 awaitPast(moment, millis);
                 table = afterWriteInFlight(name);
             }
