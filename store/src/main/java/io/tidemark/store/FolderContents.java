@@ -4,7 +4,12 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Picks a table's files out of a folder. A file that could hold rows is taken or named in a refusal, never passed over. */
@@ -16,13 +21,15 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     private static final Pattern HOUSEKEEPING = Pattern.compile(String.join(
             "|",
             "_SUCCESS|_(common_)?metadata|\\..*\\.crc",
-            "_temporary|[._]te?mp([._-].*)?|[._].*\\.tmp|\\..*\\.inprogress.*|__magic.*",
-            "\\.(spark-|hive-|emrfs_|trino-)?staging.*|_impala_insert_staging",
+            "_temporary|[._]te?mp(\\..*)?|_tmp_space\\.db|[._].*\\.tmp|\\..*\\.inprogress.*|__magic.*",
+            "\\.staging|\\.(spark-|hive-|emrfs_|trino-)staging.*|_impala_insert_staging",
             "\\.Trash.*|\\.snapshots?|\\.git|\\.ipynb_checkpoints"));
 
+    private static final Pattern PARTITION = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
     private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
-    List<String> files() {
+    /** @param named the folder as the caller named it, perhaps through a link */
+    List<String> files(String named) {
         List<ObjectInfo> listed = store.list(folder, Integer.MAX_VALUE);
         for (String log : TABLE_LOGS) {
             if (listed.stream().anyMatch(file -> file.location().contains("/" + log))) {
@@ -30,9 +37,11 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
                         + " decides which of its rows are live. Write the table out as plain Parquet first.");
             }
         }
+        Set<String> putAside = partitionsPutAside(listed);
         List<String> files = listed.stream()
-                .filter(this::holdsRows)
-                .map(file -> checked(file.location()))
+                .filter(file -> holdsRows(file, putAside))
+                .map(file ->
+                        keepingPartitions(named + file.location().substring(folder.length()), checked(file.location())))
                 .distinct()
                 .toList();
         if (files.isEmpty()) {
@@ -41,14 +50,43 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
         return files;
     }
 
-    private boolean holdsRows(ObjectInfo file) {
+    static String keepingPartitions(String named, String real) {
+        return named.equals(real) || partitionsIn(real).equals(partitionsIn(named)) ? real : named;
+    }
+
+    /** Hidden folders such as {@code .day=1.bak/} that stand beside the partitions of a visible column. */
+    private Set<String> partitionsPutAside(List<ObjectInfo> listed) {
+        Map<String, Set<String>> columnsByParent = new HashMap<>();
+        for (ObjectInfo file : listed) {
+            Matcher partition = PARTITION
+                    .matcher(file.location())
+                    .region(folder.length() - 1, file.location().length());
+            while (partition.find()) {
+                columnsByParent
+                        .computeIfAbsent(file.location().substring(0, partition.start(1)), parent -> new HashSet<>())
+                        .add(partition.group(1));
+            }
+        }
+        Set<String> prefixes = new HashSet<>();
+        columnsByParent.forEach((parent, columns) -> columns.stream()
+                .filter(column -> hidden(column)
+                        && columns.stream()
+                                .anyMatch(other -> !other.equals(column)
+                                        && (column.endsWith(other) || (column.startsWith(".") && !hidden(other)))))
+                .forEach(column -> prefixes.add(parent + column + "=")));
+        return prefixes;
+    }
+
+    private boolean holdsRows(ObjectInfo file, Set<String> putAside) {
         List<String> names = List.of(file.location().substring(folder.length()).split("/"));
         List<String> plain = names.stream().filter(name -> !name.contains("=")).toList();
         if (file.location().endsWith("_$folder$")
                 || plain.stream().anyMatch(name -> HOUSEKEEPING.matcher(name).matches())) {
             return false;
         }
-        if (plain.stream().noneMatch(FolderContents::hidden) && !hidden(names.get(names.size() - 1))) {
+        if (plain.stream().noneMatch(FolderContents::hidden)
+                && !hidden(names.get(names.size() - 1))
+                && putAside.stream().noneMatch(file.location()::startsWith)) {
             return true;
         }
         // Spark would pass over it and other readers would not, so it may be data or a copy that was put aside.
@@ -80,8 +118,11 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     }
 
     private List<String> partitionsOf(String location) {
-        String below = location.startsWith(folder) ? location.substring(folder.length()) : "";
-        return Arrays.stream(below.substring(0, below.lastIndexOf('/') + 1).split("/"))
+        return partitionsIn(location.startsWith(folder) ? location.substring(folder.length()) : "");
+    }
+
+    private static List<String> partitionsIn(String path) {
+        return Arrays.stream(path.substring(0, path.lastIndexOf('/') + 1).split("/"))
                 .filter(name -> name.contains("="))
                 .toList();
     }

@@ -44,14 +44,25 @@ public final class ImportPolicy {
                 && canonical(location).equals(Optional.of(location));
     }
 
-    /** The checked location of a file, or those of the data files below a folder. */
+    /** The spelling of a location that passed {@link #check}, but with its links left as they are. */
+    public String asNamed(String uri) {
+        String plain = Locations.withPlainScheme(uri);
+        return Locations.isS3Uri(plain)
+                ? S3Address.parse(plain).location()
+                : Locations.pathOf(plain).normalize().toUri().toString();
+    }
+
+    /**
+     * The checked location of a file, or those of the data files below a folder. One that is named through a link stays
+     * so if it would lose a {@code name=value} folder, since only its table can tell whether that matters.
+     */
     public List<String> expand(ObjectStore store, String uri) {
         String location = check(uri);
         if (!location.endsWith("/")
                 && (Locations.isFileUri(location) || store.stat(location).isPresent())) {
-            return List.of(location);
+            return List.of(FolderContents.keepingPartitions(asNamed(uri), location));
         }
-        return new FolderContents(store, this, Locations.asFolder(location)).files();
+        return new FolderContents(store, this, Locations.asFolder(location)).files(Locations.asFolder(asNamed(uri)));
     }
 
     /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */

@@ -136,11 +136,28 @@ class ImportPolicyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"_b.parquet", ".b", "_old/000000_0", "day=1/_x=1.parquet", "_spark_metadata/0"})
+    @ValueSource(
+            strings = {
+                "_b.parquet",
+                ".b",
+                "_old/000000_0",
+                "day=1/_x=1.parquet",
+                "_spark_metadata/0",
+                "_temp_readings/a",
+                ".staging_area/a"
+            })
     void namesWhatItWouldPassOver(String name) throws IOException {
         parquet("lake/t/a");
         parquet("lake/t/" + name);
         assertFails(ErrorCode.INVALID, name.split("/")[0], () -> policy.expand(store, lake + "/t"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".day=1.bak", "_day=1", ".old=1"})
+    void namesAHiddenCopyOfAPartition(String name) throws IOException {
+        parquet("lake/t/day=1/a");
+        parquet("lake/t/" + name + "/a");
+        assertFails(ErrorCode.INVALID, name, () -> policy.expand(store, lake + "/t"));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class NewTableOptions {
     public Map<String, String> asProperties() {
         Map<String, String> properties = new HashMap<>();
         if (!key.isEmpty()) {
-            properties.put(ServedProperties.KEY, String.join(",", key));
+            properties.put(ServedProperties.KEY, KeyProperty.of(key));
         }
         if (retention != null) {
             properties.put(ServedProperties.RETAIN_SECONDS, String.valueOf(retention.toSeconds()));

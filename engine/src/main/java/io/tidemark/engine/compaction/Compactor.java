@@ -5,6 +5,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.PreloadedFile;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.store.Upload;
@@ -41,15 +42,18 @@ public final class Compactor {
         if (inputs.isEmpty()) {
             return Optional.empty();
         }
-        Iterator<DeletionVector> vectors = readers.vectorsOf(inputs).iterator();
+        List<DeletionVector> vectors = readers.vectorsOf(inputs);
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
             Deque<CompletableFuture<Iterator<Object[]>>> ahead = new ArrayDeque<>();
             for (int next = 0; next < inputs.size(); next++) {
-                for (DataFile file : inputs.subList(next + ahead.size(), endOfReadAhead(inputs, next))) {
-                    ahead.add(context.scheduler().fork(() -> open(schema, file)));
+                int end = endOfReadAhead(inputs, next);
+                for (int i = next + ahead.size(); i < end; i++) {
+                    DataFile file = inputs.get(i);
+                    DeletionVector vector = vectors.get(i);
+                    ahead.add(context.scheduler().fork(() -> open(schema, file, vector)));
                 }
-                copyLiveRows(context.scheduler().await(ahead.remove()), vectors.next(), writer);
+                copyLiveRows(context.scheduler().await(ahead.remove()), vectors.get(next), writer);
             }
             ParquetSource written = writer.finish(location);
             upload.finish();
@@ -74,12 +78,13 @@ public final class Compactor {
         return end;
     }
 
-    private Iterator<Object[]> open(Schema schema, DataFile file) {
+    private Iterator<Object[]> open(Schema schema, DataFile file, DeletionVector vector) {
         ParquetSource source = file.source();
         ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
                 ? readers.parquet()
                 : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());
-        Iterator<Object[]> rows = parquet.open(source).rows(schema.columns());
+        Iterator<Object[]> rows =
+                parquet.open(source).rowsSkipping(schema.columns(), position -> vector.kills(position, Long.MAX_VALUE));
         // Asking makes the reader fetch its first rows.
         return rows.hasNext() ? rows : Collections.emptyIterator();
     }

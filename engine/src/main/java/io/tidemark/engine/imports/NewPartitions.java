@@ -7,8 +7,11 @@ import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.SharedInspection;
-import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.SnapshotTerms;
@@ -17,6 +20,8 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Lets the files of a later commit keep columns in their paths, as those of an imported folder do. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
@@ -26,16 +31,20 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     public List<String> filesAt(String place, String name) {
         List<String> files = policy.expand(context.store(), place);
         String location = policy.check(place);
-        if (files.contains(location)) {
+        if (files.size() == 1 && policy.check(files.getFirst()).equals(location)) {
             return files;
         }
         TableState table = server.table(name);
+        // A link that is passed over as taken must not stand for other values than its file gave.
         List<String> fresh =
-                files.stream().filter(table.ledger()::canStillCommit).toList();
+                context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
+                        .distinct()
+                        .filter(table.ledger()::canStillCommit)
+                        .toList();
         for (String file : fresh) {
-            for (String column : PathValues.below(Locations.asFolder(location), file)
-                    .byName()
-                    .keySet()) {
+            for (PartitionFolder partition :
+                    PathValues.below(Locations.asFolder(location), file).partitions()) {
+                String column = partition.column();
                 if (table.schema().columns().stream()
                         .noneMatch(known -> known.name().equalsIgnoreCase(column))) {
                     throw ErrorCode.INVALID.error("Cannot import " + file + ": its path gives the unknown column '"
@@ -48,29 +57,29 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** Returns the same commit, with its files bound to the values in their paths if they have any. */
     public Commit resolve(String name, Commit commit) {
-        if (commit.files().stream().noneMatch(file -> file.contains("="))) {
+        if (commit.files().isEmpty()) {
+            return commit;
+        }
+        List<String> files = commit.files().stream().map(policy::check).toList();
+        List<String> named = commit.files().stream().map(policy::asNamed).toList();
+        if (Stream.concat(files.stream(), named.stream()).noneMatch(file -> file.contains("="))) {
             return commit;
         }
         TableState table = server.table(name);
-        List<String> files = commit.files().stream().map(policy::check).toList();
         // The ledger answers for what was committed before, even if the files are gone by now.
         if (table.ledger()
                         .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
                         .isPresent()
-                || files.stream()
-                        .allMatch(file -> PathValues.below("", file)
-                                .bind(table.schema(), List.of())
-                                .constants()
-                                .isEmpty())) {
+                || Stream.concat(files.stream(), named.stream())
+                        .noneMatch(file -> PathValues.of(file).namesAny(table.schema()))) {
             return commit;
         }
-        ParquetFiles parquet = context.parquet();
-        List<SharedInspection.Offer> offers = context.scheduler()
-                .map(
-                        files,
-                        PARALLEL_READS,
-                        file -> new SharedInspection.Offer(
-                                file, PathValues.below("", file).bind(table.schema(), parquet.fieldsOf(file))));
+        List<SharedInspection.Offer> offers =
+                context.scheduler().map(named, PARALLEL_READS, file -> offer(table.schema(), file));
+        if (offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
+            return commit;
+        }
+        PathSpellings.check(table, offers);
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(offers, PARALLEL_READS);
         declare(table, sources);
@@ -83,15 +92,38 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 commit.imports());
     }
 
+    private String realPath(Schema schema, String named) {
+        String real = policy.check(named);
+        return real.equals(named) || !PathValues.of(named).namesAny(schema)
+                ? real
+                : offer(schema, named).location();
+    }
+
+    /** A file is known by its real path, so a value that only a link's path has would be lost. */
+    private SharedInspection.Offer offer(Schema schema, String named) {
+        String real = policy.check(named);
+        FileOutline file = context.parquet().outlineOf(real);
+        Binding binding = PathValues.of(real).bind(schema, file);
+        PathValues link = PathValues.of(named);
+        Map<Integer, String> meant = link.bind(schema, file).constants();
+        for (Column column : schema.columns()) {
+            if (link.names(column)
+                    && !Objects.equals(
+                            meant.get(column.id()), binding.constants().get(column.id()))) {
+                throw link.refuse("it leads through a link to a file whose own path does not give the same '"
+                        + column.name() + "'. Put the file itself there.");
+            }
+        }
+        return new SharedInspection.Offer(real, binding);
+    }
+
     private void declare(TableState table, List<ParquetSource> sources) {
-        String before = table.header().properties().getOrDefault(PathColumns.PROPERTY, "");
-        String after = PathColumns.adding(before, sources.stream().map(ParquetSource::binding));
-        if (!after.equals(before)) {
+        Map<String, String> changes = PathColumns.changes(
+                table.header().properties(),
+                sources.stream().map(ParquetSource::binding).toList());
+        if (!changes.isEmpty()) {
             // Bound to the instant that it was worked out from, so that it cannot undo another commit's addition.
-            server.execute(
-                    table,
-                    new AlterTable(new TableAltered(null, Map.of(PathColumns.PROPERTY, after), List.of()))
-                            .asOf(table::instant));
+            server.execute(table, new AlterTable(new TableAltered(null, changes, List.of())).asOf(table::instant));
         }
     }
 }

@@ -11,7 +11,31 @@ import java.util.stream.Stream;
 public final class PathColumns {
     public static final String PROPERTY = "tidemark.path-columns";
 
+    /** The ids of those that the table had before any path named them, so that their types are no guess. */
+    public static final String DECLARED = "tidemark.declared-path-columns";
+
     private PathColumns() {}
+
+    static boolean isDeclared(Map<String, String> properties, int id) {
+        return List.of(properties.getOrDefault(DECLARED, "").split(",")).contains(String.valueOf(id))
+                || of(properties).stream().noneMatch(ids -> ids.contains(id));
+    }
+
+    /** The properties that change when these files are added to a table that exists. */
+    static Map<String, String> changes(Map<String, String> properties, List<Binding> bindings) {
+        String before = properties.getOrDefault(PROPERTY, "");
+        String after = adding(before, bindings.stream());
+        if (after.equals(before)) {
+            return Map.of();
+        }
+        String declared = of(Map.of(PROPERTY, after)).stream()
+                .flatMap(List::stream)
+                .distinct()
+                .filter(id -> isDeclared(properties, id))
+                .map(String::valueOf)
+                .collect(Collectors.joining(","));
+        return declared.isEmpty() ? Map.of(PROPERTY, after) : Map.of(PROPERTY, after, DECLARED, declared);
+    }
 
     public static List<List<Integer>> of(Map<String, String> properties) {
         return Arrays.stream(properties.getOrDefault(PROPERTY, "").split(";"))

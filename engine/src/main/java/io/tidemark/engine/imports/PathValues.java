@@ -1,50 +1,99 @@
 package io.tidemark.engine.imports;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.FileOutline;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
 import io.tidemark.store.Locations;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** What the {@code name=value} folders in a file's path say, as Hive and Spark write them. */
-public record PathValues(Map<String, String> byName) {
-    public static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+/**
+ * What the {@code name=value} folders in a file's path say.
+ *
+ * @param partitions from the outermost in, with each name once
+ */
+public record PathValues(String location, List<PartitionFolder> partitions) {
+    public static PathValues of(String location) {
+        return below("", location);
+    }
 
     public static PathValues below(String folder, String location) {
         String below = location.startsWith(folder) ? location.substring(folder.length()) : "";
-        List<String> names = List.of((Locations.isFileUri(location) ? unescape(below) : below).split("/"));
-        Map<String, String> values = new LinkedHashMap<>();
-        for (String name : names.subList(0, names.size() - 1)) {
-            int equals = name.indexOf('=');
-            if (equals > 0) {
-                values.put(unescape(name.substring(0, equals)), unescape(name.substring(equals + 1)));
-            }
+        List<PartitionFolder> partitions = new ArrayList<>();
+        for (String name : below.substring(0, below.lastIndexOf('/') + 1).split("/", -1)) {
+            PartitionFolder.of(name, Locations.isFileUri(location)).ifPresent(inner -> {
+                partitions.removeIf(outer -> outer.column().equalsIgnoreCase(inner.column()));
+                partitions.add(inner);
+            });
         }
-        return new PathValues(values);
+        return new PathValues(location, partitions);
+    }
+
+    public boolean namesAny(Schema schema) {
+        return schema.columns().stream().anyMatch(this::names);
+    }
+
+    boolean names(Column column) {
+        return partitionOf(column).isPresent();
     }
 
     /** A column that the file itself holds comes from there. */
-    public Binding bind(Schema schema, List<FileField> fields) {
+    public Binding bind(Schema schema, FileOutline file) {
         Map<Integer, String> constants = new TreeMap<>();
-        byName.forEach((name, value) -> {
-            if (!value.equals(NULL)
-                    && fields.stream().noneMatch(field -> field.name().equalsIgnoreCase(name))) {
-                schema.columns().stream()
-                        .filter(column -> column.name().equalsIgnoreCase(name))
-                        .forEach(column -> constants.put(column.id(), value));
+        for (Column column : schema.columns()) {
+            if (!file.holds(column.name())) {
+                partitionOf(column)
+                        .flatMap(partition -> constant(partition, column.type(), file))
+                        .ifPresent(text -> constants.put(column.id(), text));
             }
-        });
+        }
         return new Binding(false, constants);
     }
 
-    /** Hive leaves a plus as it is, and a percent sign that starts no escape. */
-    private static String unescape(String text) {
-        return URLDecoder.decode(
-                text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+    /** As {@link Values#text} gives a value of this type. Empty for null. */
+    public Optional<String> constant(PartitionFolder partition, Type type, FileOutline file) {
+        try {
+            return partition.value(file.writer()).map(bytes -> {
+                String text = type == Type.Primitive.BINARY
+                        ? Values.text(type, bytes)
+                        : Values.ofUtf8(bytes, 0, bytes.length);
+                Values.parse(type, text);
+                return text;
+            });
+        } catch (IllegalArgumentException | TidemarkException unfit) {
+            throw refuse("its folder " + partition + " gives no usable value: " + unfit.getMessage());
+        }
+    }
+
+    /** For a route that takes no values from paths, and would give null in their place. */
+    public void requireNone(Schema schema, ParquetFiles parquet) {
+        if (namesAny(schema)) {
+            bind(schema, parquet.outlineOf(location)).constants().keySet().stream()
+                    .findFirst()
+                    .ifPresent(id -> {
+                        throw refuse("only its path holds the column '"
+                                + schema.column(id).name()
+                                + "', which would be null here. Add the file with `tidemark import`.");
+                    });
+        }
+    }
+
+    public TidemarkException refuse(String why) {
+        return ErrorCode.INVALID.error("Cannot import " + location + ": " + why);
+    }
+
+    private Optional<PartitionFolder> partitionOf(Column column) {
+        return partitions.stream()
+                .filter(partition -> partition.column().equalsIgnoreCase(column.name()))
+                .findFirst();
     }
 }

@@ -72,7 +72,7 @@ final class Scan implements ReadAhead.Reads {
         trace.scannedFile(() -> "Scanned " + file.source().location());
         Iterator<Object[]> stored = columns.isEmpty()
                 ? Collections.nCopies(file.rows(), new Object[0]).iterator()
-                : view.readers().parquet().open(file.source()).rows(columns);
+                : view.readers().parquet().open(file.source()).rowsSkipping(columns, dead::contains);
         Iterator<Row> live = new Lookahead<>() {
             private int position = -1;
 

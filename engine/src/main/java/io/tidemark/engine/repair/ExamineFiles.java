@@ -6,6 +6,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 
@@ -33,10 +34,11 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
         Examination examined = Examination.of(node.store(), file.source());
         if (!decoded.isEmpty() && examined.likeness() == Examination.Likeness.SAME) {
             try {
-                Readers.of(node).vectorsOf(List.of(file));
+                DeletionVector vector =
+                        Readers.of(node).vectorsOf(List.of(file)).getFirst();
                 node.parquet()
                         .open(examined.found())
-                        .rows(decoded)
+                        .rowsSkipping(decoded, position -> vector.kills(position, Long.MAX_VALUE))
                         .forEachRemaining(_ -> node.scheduler().giveWay());
             } catch (DamagedObjectException damage) {
                 return new Examination(Examination.Likeness.OTHER, file.source(), damage.problem());

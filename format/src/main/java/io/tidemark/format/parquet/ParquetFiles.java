@@ -24,6 +24,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -37,7 +38,7 @@ public final class ParquetFiles {
 
     private record FooterKey(ParquetSource origin) implements CacheKey {}
 
-    private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata) {}
+    private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata, StoredFile stored) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -56,18 +57,27 @@ public final class ParquetFiles {
 
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
-        return inspect(location, schema, fields -> binding);
+        return inspect(location, schema, fields -> binding, true);
     }
 
-    /** For a binding that depends on the file's fields. */
-    public ParquetSource inspect(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+    /**
+     * Leaves it to reads to find text that is not UTF-8. This is for a file that is about to be read anyway, or that is
+     * part of its table whatever the verdict. The binding may depend on the file's fields.
+     */
+    public ParquetSource inspectTrustingText(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+        return inspect(location, schema, bind, false);
+    }
+
+    private ParquetSource inspect(
+            String location, Schema schema, Function<List<FileField>, Binding> bind, boolean readText) {
         return asInput(location, () -> {
             Inspected unbound = inspectForeign(location, Binding.BY_NAME);
             Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
-            Inspected file = new Inspected(unbound.source().withBinding(binding), unbound.footer(), unbound.metadata());
+            Inspected file = new Inspected(
+                    unbound.source().withBinding(binding), unbound.footer(), unbound.metadata(), unbound.stored());
             Projection projection = new Projection(
                     location, file.footer().schema(), file.source().binding(), schema.columns());
-            ParquetSource source = checkValues(file, schema, projection);
+            ParquetSource source = checkValues(file, schema, projection, readText);
             List<String> extra = projection.unusedFields();
             if (!extra.isEmpty() && !binding.byFieldId()) {
                 throw new DamagedObjectException(
@@ -118,12 +128,14 @@ public final class ParquetFiles {
     }
 
     public List<FileField> fieldsOf(String location) {
-        return asInput(
-                location,
-                () -> inspectForeign(location, Binding.BY_NAME)
-                        .footer()
-                        .schema()
-                        .fields());
+        return outlineOf(location).fields();
+    }
+
+    public FileOutline outlineOf(String location) {
+        Inspected file = asInput(location, () -> inspectForeign(location, Binding.BY_NAME));
+        return new FileOutline(
+                file.footer().schema().fields(),
+                Objects.requireNonNullElse(file.metadata().getCreated_by(), ""));
     }
 
     private StoredFile stored(ParquetSource source) {
@@ -175,13 +187,15 @@ public final class ParquetFiles {
                 footer.rows(),
                 binding,
                 whole == null ? null : ContentDigest.of(whole));
-        return new Inspected(source, footer, metadata);
+        ObjectStore loaded = whole == null ? file.store() : new PreloadedFile(file.store(), file.location(), whole);
+        return new Inspected(source, footer, metadata, new StoredFile(loaded, file.location(), file.etag()));
     }
 
-    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection) {
+    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection, boolean readText) {
         ParquetSource source = file.source();
         Binding binding = source.binding();
-        String ofValues = ValueCheck.run(stored(source), file.footer(), file.metadata(), projection);
+        String ofValues =
+                new ValueCheck(file.stored(), file.metadata(), scheduler, readText).run(file.footer(), projection);
         List<FileField> fields = file.footer().schema().fields();
         return source.withBinding(binding.inspected(
                 Quirks.find(fields, schema.columns(), binding.byFieldId()).orElse(ofValues),

@@ -12,6 +12,7 @@ import io.tidemark.format.schema.Column;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Reads a table's columns from one file. Safe to share. Damage gives a {@link DamagedObjectException}. */
@@ -47,7 +48,12 @@ public final class ParquetReader {
     }
 
     public Iterator<Object[]> rows(List<Column> columns, Allowance memory) {
-        return new RowScan(file, project(columns), memory);
+        return new RowScan(file, project(columns), memory, position -> false);
+    }
+
+    /** A dead row comes with no values, so one that cannot be read does not take the others with it. */
+    public Iterator<Object[]> rowsSkipping(List<Column> columns, IntPredicate dead) {
+        return new RowScan(file, project(columns), file.stored().heapRoom(), dead);
     }
 
     /** One row for each position, reading only the pages that hold them. */

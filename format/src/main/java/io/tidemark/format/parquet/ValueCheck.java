@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
@@ -21,8 +23,10 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.JulianFields;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
@@ -40,57 +44,88 @@ final class ValueCheck {
     private static final long NANOS_PER_DAY = Duration.ofDays(1).toNanos();
     private static final String HAS_NULLS = "has nulls, but the table requires a value";
 
+    /** A chunk is read a page at a time, so a longer one needs no more than this. */
+    private static final long MOST_BYTES_PER_READER = 16 << 20;
+
+    /** Stored, decompressed, as a dictionary and decoded. */
+    private static final int COPIES_OF_A_PAGE = 4;
+
     private final StoredFile file;
+    private final FileMetaData metadata;
+    private final Scheduler scheduler;
+    private final boolean readText;
     private final LegacyCalendar calendar;
     private @Nullable String quirk;
 
-    private ValueCheck(StoredFile file, FileMetaData metadata) {
+    /** @param readText whether to read columns that are marked as UTF-8, which Spark and Arrow do not enforce */
+    ValueCheck(StoredFile file, FileMetaData metadata, Scheduler scheduler, boolean readText) {
         this.file = file;
+        this.metadata = metadata;
+        this.scheduler = scheduler;
+        this.readText = readText;
         this.calendar = new LegacyCalendar(metadata);
     }
 
     /** Returns the {@link Quirks quirk} that only the values show, if there is one. */
-    static @Nullable String run(StoredFile file, Footer footer, FileMetaData metadata, Projection projection) {
-        ValueCheck check = new ValueCheck(file, metadata);
+    @Nullable
+    String run(Footer footer, Projection projection) {
         List<RowGroup> groups = metadata.getRow_groups().stream()
                 .filter(group -> group.getNum_rows() > 0)
                 .toList();
         for (Projection.Source source : projection.sources()) {
-            Column column = source.column();
             int leaf = source.leaf().index();
-            for (int i = 0; column != null && i < groups.size(); i++) {
-                Statistics statistics =
-                        groups.get(i).getColumns().get(leaf).getMeta_data().getStatistics();
-                check.chunk(
+            for (int i = 0; i < groups.size(); i++) {
+                chunk(
                         footer.groups().get(i).chunks().get(leaf),
-                        Objects.requireNonNullElseGet(statistics, Statistics::new),
-                        column.type(),
-                        source.neverNull());
+                        groups.get(i).getColumns().get(leaf).getMeta_data(),
+                        source);
             }
         }
-        return check.quirk;
+        return quirk;
     }
 
-    private void chunk(Chunk chunk, Statistics statistics, Type type, boolean neverNull) {
+    private void chunk(Chunk chunk, ColumnMetaData stored, Projection.Source source) {
+        Column column = source.column();
+        Statistics statistics = Objects.requireNonNullElseGet(stored.getStatistics(), Statistics::new);
+        // A count of nulls does not say at which depth they are, and writers differ in those that they count.
+        boolean levelsMatter = !source.nullLevels().isEmpty()
+                && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
+        ChunkValues.Visitor check =
+                column == null ? null : checkBounds(chunk, statistics, column.type(), source.neverNull());
+        if (check == null && !levelsMatter) {
+            return;
+        }
+        BitSet levels = HeapGate.during(
+                scheduler,
+                Math.min(MOST_BYTES_PER_READER, COPIES_OF_A_PAGE * stored.getTotal_uncompressed_size()),
+                "the pages of " + file.location(),
+                () -> ChunkValues.visit(file, chunk, check == null ? (bytes, start, length) -> {} : check));
+        if (source.nullLevels().stream().anyMatch(levels::get)) {
+            throw refuse(chunk.leaf(), HAS_NULLS);
+        }
+    }
+
+    /** Returns the check that each value must pass, or null if the statistics settle it. */
+    private ChunkValues.@Nullable Visitor checkBounds(
+            Chunk chunk, Statistics statistics, Type type, boolean neverNull) {
         Leaf leaf = chunk.leaf();
         Kind kind = leaf.meaning().kind();
         if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
             throw refuse(leaf, HAS_NULLS);
         }
         if (statistics.getNull_count() == chunk.values()) {
-            return;
+            return null;
         }
         Instant safeFrom = calendar.safeFrom(leaf.meaning());
-        boolean boundsMatter = Conversions.narrows(leaf, type) || kind == Kind.MILLIS || safeFrom != null;
+        boolean boundsMatter =
+                Conversions.narrows(leaf, type) || kind == Kind.MILLIS || kind == Kind.DECIMAL || safeFrom != null;
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
-        boolean mustRead = (boundsMatter && !bounded)
-                || anyValueCanFail(kind, type)
-                || (neverNull && leaf.maxDefinition() > 0 && !statistics.isSetNull_count());
+        boolean mustRead = (boundsMatter && !bounded) || anyValueCanFail(kind, type);
         if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE) && Locations.isUri(file.location())) {
             findHiddenNaN(chunk, statistics);
         }
         if (!mustRead && !boundsMatter) {
-            return;
+            return null;
         }
         Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, type));
         ChunkValues.Visitor check = (bytes, start, length) -> {
@@ -102,12 +137,12 @@ final class ValueCheck {
                 checkTime(leaf, instantOf(value), safeFrom);
             }
         };
-        if (!mustRead) {
-            List.of(statistics.getMin_value(), statistics.getMax_value())
-                    .forEach(bound -> check.visit(bound, 0, bound.length));
-        } else if (ChunkValues.visit(file, chunk, check) && neverNull) {
-            throw refuse(leaf, HAS_NULLS);
+        if (mustRead) {
+            return check;
         }
+        List.of(statistics.getMin_value(), statistics.getMax_value())
+                .forEach(bound -> check.visit(bound, 0, bound.length));
+        return null;
     }
 
     /** Bounds leave NaN out, and where they are equal Arrow takes every value for that one. */
@@ -136,11 +171,12 @@ final class ValueCheck {
     }
 
     /** Whether a value may not fit although the least and the greatest do. */
-    private static boolean anyValueCanFail(Kind kind, Type type) {
+    private boolean anyValueCanFail(Kind kind, Type type) {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
             case BYTES -> type == Type.Primitive.STRING;
+            case TEXT -> readText && type == Type.Primitive.STRING;
             default -> false;
         };
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.iceberg.TableProperties;
 
 /** The table properties that mean something to the catalog. Any others are only kept. */
@@ -92,7 +91,10 @@ public final class ServedProperties {
         fixed.put(RETAIN_SECONDS, String.valueOf(header.retention().instantSeconds()));
         if (header.schema().keyed()) {
             fixed.put(
-                    KEY, header.schema().keyColumns().stream().map(Column::name).collect(Collectors.joining(",")));
+                    KEY,
+                    KeyProperty.of(header.schema().keyColumns().stream()
+                            .map(Column::name)
+                            .toList()));
         }
         return fixed;
     }

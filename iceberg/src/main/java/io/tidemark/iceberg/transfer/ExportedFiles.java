@@ -54,7 +54,7 @@ record ExportedFiles(
         String etag = etags.required(file.location()).asText();
         Binding binding =
                 new Binding(parquet.fieldsOf(from).stream().anyMatch(field -> field.id() != null), constantsOf(file));
-        ParquetSource found = parquet.inspect(from, view.schema(), binding);
+        ParquetSource found = parquet.inspectTrustingText(from, view.schema(), fields -> binding);
         long size = file.fileSizeInBytes();
         try (Upload upload = target.upload(key)) {
             if (found.binding().quirk() != null

@@ -103,6 +103,7 @@ public final class Exporter {
     private static IcebergView viewOf(TableMetadata metadata) {
         Map<String, String> properties = new HashMap<>(metadata.properties());
         properties.remove(PathColumns.PROPERTY);
+        properties.remove(PathColumns.DECLARED);
         properties.putAll(IcebergSchemas.commentsOf(metadata.schema()));
         List<Integer> key = List.copyOf(metadata.schema().identifierFieldIds());
         return new IcebergView(

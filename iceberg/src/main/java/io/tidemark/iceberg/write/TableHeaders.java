@@ -9,12 +9,12 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.Description;
+import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +41,7 @@ public final class TableHeaders {
             checkFormatVersion(version);
         }
         String key = properties.remove(ServedProperties.KEY);
-        List<String> keyNames = key == null
-                ? schema.identifiers()
-                : Arrays.stream(key.split(",")).map(String::strip).toList();
+        List<String> keyNames = key == null ? schema.identifiers() : KeyProperty.namesIn(key);
         TableHeader header = new TableHeader(
                 id,
                 name,

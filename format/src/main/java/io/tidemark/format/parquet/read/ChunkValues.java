@@ -7,6 +7,7 @@ import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.page.Window;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /** Visits the stored values of one chunk, with no regard for rows. */
 public final class ChunkValues {
@@ -19,8 +20,8 @@ public final class ChunkValues {
 
     private ChunkValues() {}
 
-    /** A dictionary's entries come once each. Returns whether any value is null. */
-    public static boolean visit(StoredFile file, Chunk chunk, Visitor visitor) {
+    /** A dictionary's entries come once each. Returns the definition levels at which a value is missing. */
+    public static BitSet visit(StoredFile file, Chunk chunk, Visitor visitor) {
         byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + READ_BYTES));
         Page page = new Page(file.heapRoom());
         PageStream pages = new PageStream(
@@ -29,11 +30,15 @@ public final class ChunkValues {
                 0,
                 null,
                 page);
-        boolean nulls = false;
+        BitSet nulls = new BitSet();
         boolean dictionarySeen = false;
         while (pages.next()) {
             int present = page.valuesAmong(0, page.count());
-            nulls |= present < page.count();
+            for (int entry = page.nextNull(0, page.count());
+                    entry < page.count();
+                    entry = page.nextNull(entry + 1, page.count())) {
+                nulls.set(page.definition(entry));
+            }
             PlainValues values = page.values();
             int count = !page.usesDictionary() ? present : dictionarySeen ? 0 : values.count();
             dictionarySeen |= page.usesDictionary();

@@ -13,7 +13,9 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,15 @@ public final class Projection {
      *
      * @param column the table's column or nested field, or null if only the levels matter
      * @param neverNull whether it and everything around it is required by the table
+     * @param nullLevels the definition levels that stand for a null where the table requires a value
      */
-    public record Source(Leaf leaf, @Nullable Column column, boolean neverNull) {}
+    public record Source(Leaf leaf, @Nullable Column column, boolean neverNull, List<Integer> nullLevels) {}
 
     private final String location;
     private final Binding binding;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
+    private final Deque<Integer> nullLevelsAround = new ArrayDeque<>();
     private final FieldReader[] readers;
 
     /** Throws {@link DamagedObjectException} if a field has the wrong type or a required one is missing. */
@@ -122,6 +126,16 @@ public final class Projection {
     }
 
     private FieldReader bind(Column column, FileField field, String name, boolean neverNull) {
+        if (!column.required() || field.required()) {
+            return readerOf(column, field, name, neverNull);
+        }
+        nullLevelsAround.push(field.definition() - 1);
+        FieldReader reader = readerOf(column, field, name, neverNull);
+        nullLevelsAround.pop();
+        return reader;
+    }
+
+    private FieldReader readerOf(Column column, FileField field, String name, boolean neverNull) {
         Type type = column.type();
         int first = sources.size();
         if (field.shape() != shape(type)) {
@@ -133,7 +147,7 @@ public final class Projection {
             if (conversion == null) {
                 throw wrongType(column, field, name);
             }
-            sources.add(new Source(field.firstLeaf(), column, neverNull));
+            sources.add(new Source(field.firstLeaf(), column, neverNull, List.copyOf(nullLevelsAround)));
             return new FieldReader.Flat(first, conversion, column.required());
         }
         List<Column> inner = Types.children(type);
@@ -150,7 +164,7 @@ public final class Projection {
             }
         }
         if (sources.size() == first) {
-            sources.add(new Source(field.firstLeaf(), null, false));
+            sources.add(new Source(field.firstLeaf(), null, false, List.copyOf(nullLevelsAround)));
             children.add(new FieldReader.Witness(first, field.repetition()));
         }
         return new FieldReader.Nested(column, field, children, first, sources.size());

@@ -3,15 +3,21 @@ package io.tidemark.format.parquet.read;
 import io.tidemark.core.Allowance;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.IntPredicate;
 
 /** All the rows of a file, in order. */
 public final class RowScan implements Iterator<Object[]> {
+    private static final Object[] NO_VALUES = {};
+
     private final Projection projection;
     private final GroupScan groups;
+    private final IntPredicate unwanted;
+    private int position;
     private Cursor[] cursors = {};
     private int rowsLeftInGroup;
 
-    public RowScan(OpenFile file, Projection projection, Allowance memory) {
+    public RowScan(OpenFile file, Projection projection, Allowance memory, IntPredicate unwanted) {
+        this.unwanted = unwanted;
         this.projection = projection;
         this.groups = new GroupScan(file, projection, memory);
     }
@@ -32,12 +38,19 @@ public final class RowScan implements Iterator<Object[]> {
             cursors = group.columns().stream().map(Cursor::new).toArray(Cursor[]::new);
             rowsLeftInGroup = group.rows();
         }
-        Object[] row = projection.readRow(cursors);
+        Object[] row = unwanted.test(position++) ? skipRow() : projection.readRow(cursors);
         if (--rowsLeftInGroup == 0) {
             for (Cursor cursor : cursors) {
                 cursor.requireEnd();
             }
         }
         return row;
+    }
+
+    private Object[] skipRow() {
+        for (Cursor cursor : cursors) {
+            cursor.skipRows(1);
+        }
+        return NO_VALUES;
     }
 }

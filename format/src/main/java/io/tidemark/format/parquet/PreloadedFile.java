@@ -1,21 +1,24 @@
-package io.tidemark.engine.compaction;
+package io.tidemark.format.parquet;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import org.jspecify.annotations.Nullable;
 
 /** A store that has read one small file whole, so that its footer and its columns take one request together. */
-final class PreloadedFile extends ForwardingStore {
+public final class PreloadedFile extends ForwardingStore {
     private final String location;
     private final byte[] bytes;
 
-    PreloadedFile(ObjectStore store, ParquetSource file) {
+    public PreloadedFile(ObjectStore store, ParquetSource file) {
+        this(store, file.location(), load(store, file));
+    }
+
+    PreloadedFile(ObjectStore store, String location, byte[] bytes) {
         super(store);
-        this.location = file.location();
-        this.bytes = load(store, file);
+        this.location = location;
+        this.bytes = bytes;
     }
 
     private static byte[] load(ObjectStore store, ParquetSource file) {

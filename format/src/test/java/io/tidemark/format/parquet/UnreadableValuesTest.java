@@ -1,0 +1,112 @@
+package io.tidemark.format.parquet;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.io.api.Binary;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file with a value that no read could give is refused. If one got in earlier, only its row is lost. */
+class UnreadableValuesTest {
+    private static final String NAME = "a.parquet";
+    private static final String LIST = "optional group v (LIST) { repeated group list { optional int64 element; } }";
+
+    private final Fixture fixture = new Fixture();
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void textThatIsNotUtf8IsRefusedAndItsRowCanBeSkipped(boolean dictionary) throws IOException {
+        List<String> words = List.of("FRANCE", "RÉUNION", "SPAIN");
+        fixture.writeForeign(
+                folder.resolve(NAME),
+                "optional binary v (STRING);",
+                options -> options.withDictionaryEncoding(dictionary),
+                300,
+                (row, i) -> row.add(
+                        "v", Binary.fromConstantByteArray(words.get(i % 3).getBytes(ISO_8859_1))));
+        Schema schema = Fixture.schema("v string");
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, schema)).hasMessageContainingAll(NAME, "'v'", "not UTF-8");
+        assertThat(fixture.files.inspect(NAME, Fixture.schema("v binary")).rows())
+                .isEqualTo(300);
+
+        ParquetSource taken = fixture.files.inspectTrustingText(NAME, schema, fields -> Binding.BY_NAME);
+        List<Object[]> rows = new ArrayList<>();
+        fixture.files
+                .open(taken)
+                .rowsSkipping(schema.columns(), i -> i % 3 == 1)
+                .forEachRemaining(rows::add);
+        assertThat(rows).hasSize(300).endsWith(new Object[] {"FRANCE"}, new Object[0], new Object[] {"SPAIN"});
+    }
+
+    @Test
+    void aNullElementIsRefusedButANullOrEmptyListIsNot() throws IOException {
+        Schema schema = optional(new Type.ListOf(new Column(2, "element", Type.Primitive.LONG, true)));
+        BiConsumer<Group, Integer> fill = (row, i) -> {
+            Group list = i == 0 ? row : row.addGroup("v");
+            if (i >= 2) {
+                list.addGroup("list").add("element", 7L);
+            }
+            if (i == 3) {
+                list.addGroup("list");
+            }
+        };
+        write(LIST, 3, fill);
+        assertThat(fixture.files.inspect(NAME, schema).rows()).isEqualTo(3);
+        write(LIST, 5, fill);
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, schema)).hasMessageContaining("has nulls");
+
+        ParquetSource taken = fixture.files.inspect(NAME, Fixture.schema("v list<long>"));
+        List<Object[]> rows = new ArrayList<>();
+        fixture.files.open(taken).rowsSkipping(schema.columns(), i -> i == 3).forEachRemaining(rows::add);
+        assertThat(rows.get(4)).containsExactly(List.of(7L));
+    }
+
+    @Test
+    void aRequiredStructMayHoldNullsButNotBeOne() throws IOException {
+        Type inner = new Type.Struct(List.of(new Column(3, "n", Type.Primitive.LONG, false)));
+        Schema schema = optional(new Type.Struct(List.of(new Column(2, "s", inner, true))));
+        String fields = "optional group v { optional group s { optional int64 n; } }";
+        BiConsumer<Group, Integer> fill = (row, i) -> {
+            if (i == 1) {
+                row.addGroup("v").addGroup("s");
+            } else if (i == 2) {
+                row.addGroup("v");
+            }
+        };
+        write(fields, 2, fill);
+        assertThat(fixture.files.inspect(NAME, schema).rows()).isEqualTo(2);
+        write(fields, 3, fill);
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, schema)).hasMessageContaining("has nulls");
+    }
+
+    @Test
+    void aDecimalWithMoreDigitsThanItDeclaresIsRefused() throws IOException {
+        write("optional int32 v (DECIMAL(3,1));", 1, (row, i) -> row.add("v", 12_345));
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, fixture.schemaOf(NAME)))
+                .hasMessageContaining("digits");
+    }
+
+    private static Schema optional(Type type) {
+        return new Schema(List.of(new Column(1, "v", type, false)), List.of());
+    }
+
+    private void write(String fields, int rows, BiConsumer<Group, Integer> fill) throws IOException {
+        fixture.writeForeign(folder.resolve(NAME), fields, options -> options, rows, fill);
+    }
+}
