@@ -3,7 +3,12 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +82,28 @@ class RepeatedRequestsTest {
         assertThat(own.post("/v1/tables", definition).fails(404, "not_found")).contains("dropped since");
         api.table("u").get("").fails(404, "not_found");
         other.post("/v1/tables", definition).ok();
+    }
+
+    @Test
+    void aLateCommitOfFilesReplacesNoRowOfALaterTableThoughAReloadPasses() throws IOException {
+        Api source = api.createTable("source", "", "n int");
+        source.write("n\n1\n");
+        byte[] rows = source.with("Accept", Api.PARQUET).get("/rows").response().body();
+        List<String> loads = new ArrayList<>();
+        for (String name : List.of("a", "b")) {
+            URI file =
+                    Files.write(cluster.lake().resolve(name + ".parquet"), rows).toUri();
+            loads.add("{'request_id': '" + name + "', 'files': ['" + file + "']}");
+        }
+        for (int reload = 0; reload < 2; reload++) {
+            loads.forEach(load -> table.post("/commits", load).ok());
+            table.delete("").ok();
+            create();
+        }
+        table.write("n\n1\n");
+        assertThat(table.post("/commits", loads.getFirst()).invalid()).contains("late copy");
+        asSeenNow().post("/commits", loads.getFirst()).ok();
+        table.post("/commits", loads.getFirst()).ok();
     }
 
     private Api create() {

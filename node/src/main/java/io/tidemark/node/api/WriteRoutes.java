@@ -86,7 +86,12 @@ record WriteRoutes(
         ReportedCommit.Report report = ReportedCommit.Report.of(
                 Target.isNamedById(exchange)
                         ? Target.of(server, exchange).execute(command.get())
-                        : CurrentTable.call(server, table, () -> server.execute(table, command.get(), caller)));
+                        : CurrentTable.call(server, table, () -> {
+                            if (!commit.files().isEmpty()) {
+                                server.refuseLateCopy(table, commit.requestId());
+                            }
+                            return server.execute(table, command.get(), caller);
+                        }));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }

@@ -1,10 +1,13 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.cleanup.KeptDrops;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -21,6 +24,15 @@ public final class DropsByName {
         this.host = host;
         this.tables = tables;
         this.kept = new KeptDrops(host.node().store());
+    }
+
+    /** Deletes what a dropped table has on the store, unless its rows are still kept. */
+    static void deleteUnlessKept(NodeContext node, Timeline dropped) {
+        TableState state = dropped.known().state();
+        new ForerunnerRequests(node).forgetIfOld(state);
+        if (new KeptDrops(node.store()).release(state, node.scheduler().nowMillis())) {
+            new DroppedTableObjects(node.store(), dropped).delete();
+        }
     }
 
     /** Another copy of a drop that finds nothing may come when there is a table. */

@@ -46,6 +46,7 @@ public final class Server implements AutoCloseable {
     private final TableMaker maker;
     private final RepeatedCreations creations;
     private final DropsByName dropsByName;
+    private final ForerunnerRequests forerunners;
 
     public Server(NodeContext node, String url, ImportPolicy imports) {
         this(node, url, imports, Membership.UNKNOWN);
@@ -70,6 +71,7 @@ public final class Server implements AutoCloseable {
         this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
         this.creations = new RepeatedCreations(host, tables);
+        this.forerunners = new ForerunnerRequests(node);
         this.dropsByName = new DropsByName(host, tables);
         this.directory = new ServerDirectory(node.store());
     }
@@ -242,6 +244,11 @@ public final class Server implements AutoCloseable {
         });
     }
 
+    /** For a commit of files that does not say which table of the name it means. */
+    public void refuseLateCopy(String table, String requestId) {
+        forerunners.refuseLateCopy(open(table), requestId);
+    }
+
     public DropsByName dropsByName() {
         return dropsByName;
     }
@@ -249,11 +256,13 @@ public final class Server implements AutoCloseable {
     /** @param keepFiles leaves the table's objects on the store */
     public void dropTable(TableState table, boolean keepFiles, Caller caller) {
         dropsByName.keepIfInDoubt(table);
+        forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable(keepFiles), table, caller);
     }
 
     /** For a caller that has named the table by its id. It is void if the table was altered after the instant. */
     public void dropTableAsOf(TableState table, long seen, Caller caller) {
+        forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }
 
