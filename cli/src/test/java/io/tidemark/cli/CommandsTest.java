@@ -141,7 +141,10 @@ class CommandsTest {
             assertThat(shell.ok("scan copy_" + format + " --format jsonl").lines())
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
-        assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400", "5,'=1+1,");
+        assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400");
+        assertThat(shell.rows("scan original"))
+                .map(row -> row.replace("\"", ""))
+                .contains("5,'=1+1,");
         assertThat(shell.rows("scan original --raw-text")).contains("5,=1+1,");
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
@@ -13,6 +14,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
@@ -134,6 +136,9 @@ final class Append {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }
         ParquetFiles parquet = context.parquet();
+        files.data().stream()
+                .filter(Locations::isUri)
+                .forEach(file -> PathValues.of(file).requireNone(table.schema(), parquet));
         List<ParquetSource> sources = context.scheduler()
                 .map(
                         files.data(),
