@@ -19,6 +19,7 @@ import io.tidemark.format.part.UploadName;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
+import io.tidemark.store.WholeObjects;
 import java.util.List;
 import java.util.Map;
 
@@ -109,6 +110,9 @@ final class FileParts {
                 .names(node, "keys")
                 .get();
         node.store().put(location, bytes);
+        WholeObjects.flaw(node.store(), location, bytes.length).ifPresent(flaw -> {
+            throw ErrorCode.UNAVAILABLE.error("The store acknowledged a commit's keys, and " + flaw);
+        });
         KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
         leader.hashes().keep(stored, bytes);
         return stored;
