@@ -2,7 +2,6 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.command.Command;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
@@ -69,7 +68,7 @@ record TableMaker(Host host, HostedTables tables) {
             host.liveNames().list(timeline);
             throw exists(name);
         }
-        new DroppedTableObjects(host.node().store(), timeline).delete();
+        DropsByName.deleteUnlessKept(host.node(), timeline);
         return previous.get().generation() + 1;
     }
 

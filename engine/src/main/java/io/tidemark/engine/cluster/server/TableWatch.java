@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Timeline;
@@ -128,7 +127,7 @@ final class TableWatch {
     private void purge(TableState state) {
         takeovers.resign();
         host.liveNames().unlist(state);
-        new DroppedTableObjects(host.node().store(), timeline).delete();
+        DropsByName.deleteUnlessKept(host.node(), timeline);
         long done = Math.max(0, agendaRank - state.instant()) + 1;
         if (done < PURGES) {
             long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << (done - 1));
