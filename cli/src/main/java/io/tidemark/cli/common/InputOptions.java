@@ -18,7 +18,7 @@ public final class InputOptions {
     @Option(
             names = "--charset",
             paramLabel = "NAME",
-            description = "Of CSV, such as windows-1252 or utf-16. Default: utf-8.")
+            description = "Of CSV and JSON Lines, such as windows-1252 or utf-16. Default: utf-8.")
     private Charset charset = StandardCharsets.UTF_8;
 
     @Option(
@@ -33,11 +33,18 @@ public final class InputOptions {
             description = "What \"\" means in CSV that quotes every value.")
     private CsvOptions.QuotedEmpty quotedEmpty = CsvOptions.QuotedEmpty.AUTO;
 
-    @Option(names = "--raw-text", description = "In CSV, keep an apostrophe that stands before = + - or @.")
+    @Option(names = "--raw-text", description = "In CSV, keep every apostrophe before = + - or @.")
     private boolean rawText;
+
+    @Option(names = "--guarded-text", description = "In CSV, remove one apostrophe before = + - or @.")
+    private boolean guardedText;
 
     public InputFile file(Terminal terminal, String name) {
         MediaType type = (format == null ? FileFormat.ofName(name) : format).type();
-        return new InputFile(terminal, name, type, new CsvOptions(charset, emptyRows, quotedEmpty, rawText));
+        return new InputFile(
+                terminal,
+                name,
+                type,
+                new CsvOptions(charset, emptyRows, quotedEmpty, CsvOptions.Apostrophes.of(rawText, guardedText)));
     }
 }

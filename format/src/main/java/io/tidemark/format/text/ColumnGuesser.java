@@ -51,9 +51,9 @@ public final class ColumnGuesser {
                 .toList();
     }
 
-    public static List<ColumnDefinition> ofJsonLines(InputStream input) {
+    public static List<ColumnDefinition> ofJsonLines(InputStream input, Charset charset) {
         TypeGuess row = new TypeGuess("row");
-        new JsonLines<>(input, json -> {
+        new JsonLines<>(input, charset, json -> {
                     row.addJson(json);
                     return row;
                 })

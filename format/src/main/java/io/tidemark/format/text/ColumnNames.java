@@ -43,6 +43,10 @@ final class ColumnNames {
         return position;
     }
 
+    boolean has(String name) {
+        return loose.containsKey(loosen(name));
+    }
+
     void requireAll(BitSet seen) {
         for (int i = seen.nextClearBit(0); i < columns.size(); i = seen.nextClearBit(i + 1)) {
             if (columns.get(i).required()) {

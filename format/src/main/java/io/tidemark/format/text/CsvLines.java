@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,23 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final int MOST_FIELDS = 1 << 16;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
-    /** A cell is null if it is empty and has no quotes. */
-    record Line(long number, List<@Nullable String> cells, boolean allQuoted) {
+    /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
+    private record Separator(char character, boolean spaced) {}
+
+    /**
+     * A cell is null if it is empty and has no quotes.
+     *
+     * @param spareQuotes whether some cell has quotes that it does not need
+     */
+    record Line(long number, List<@Nullable String> cells, int quotedCells, boolean spareQuotes) {
+        boolean allQuoted() {
+            return quotedCells == cells.size();
+        }
+
+        boolean valuesQuoted() {
+            return quotedCells == cells.stream().filter(Objects::nonNull).count();
+        }
+
         boolean empty() {
             return cells.stream().allMatch(Objects::isNull);
         }
@@ -39,10 +55,9 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     }
 
     private final Charset charset;
-    private final char separator;
+    private final Separator separator;
     private final Iterator<Line> records;
     private long lastLine;
-    private boolean spaceAfterSeparator;
 
     CsvLines(InputStream input, Charset charset) {
         this.charset = charset;
@@ -53,7 +68,8 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             throw failure(e);
         }
         this.records = CsvReader.builder()
-                .fieldSeparator(separator)
+                .fieldSeparator(separator.character())
+                .trimWhitespacesAroundQuotes(separator.spaced())
                 .skipEmptyLines(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -63,16 +79,14 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     }
 
     char separator() {
-        return separator;
+        return separator.character();
     }
 
-    /** The first line that holds anything. If it has a space after each separator, that space is no part of a value. */
+    /** The first line that holds anything. */
     Line header() {
         while (hasNext()) {
             Line line = next();
             if (!line.blank()) {
-                spaceAfterSeparator =
-                        line.cells().stream().skip(1).allMatch(name -> name != null && name.startsWith(" "));
                 return line;
             }
         }
@@ -104,13 +118,15 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
                 : new UncheckedIOException(cause);
     }
 
-    private static char separatorOf(BufferedReader text) throws IOException {
+    private static Separator separatorOf(BufferedReader text) throws IOException {
         text.mark(1);
         if (text.read() != BYTE_ORDER_MARK) {
             text.reset();
         }
         text.mark(HEADER_CHARACTERS);
         int[] counts = new int[SEPARATORS.length()];
+        int[] spaces = new int[SEPARATORS.length()];
+        int before = -1;
         boolean quoted = false;
         boolean named = false;
         for (int i = 0; i < HEADER_CHARACTERS; i++) {
@@ -120,8 +136,15 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             }
             quoted ^= next == '"';
             named |= Character.isLetterOrDigit(next);
-            if (!quoted && SEPARATORS.indexOf(next) >= 0) {
-                counts[SEPARATORS.indexOf(next)]++;
+            if (before >= 0 && next == ' ') {
+                spaces[before]++;
+            }
+            before = quoted ? -1 : SEPARATORS.indexOf(next);
+            if (before >= 0) {
+                counts[before]++;
+            } else if (!named && !quoted && (next == '\n' || next == '\r')) {
+                Arrays.fill(counts, 0);
+                Arrays.fill(spaces, 0);
             }
         }
         text.reset();
@@ -129,17 +152,19 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         for (int i = 1; i < counts.length; i++) {
             most = counts[i] > counts[most] ? i : most;
         }
-        return SEPARATORS.charAt(most);
+        return new Separator(SEPARATORS.charAt(most), counts[most] > 0 && spaces[most] == counts[most]);
     }
 
     private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {
         private List<@Nullable String> cells = List.of();
         private int quotedCells;
+        private boolean spareQuotes;
 
         @Override
         protected void handleBegin(long startingLineNumber) {
             lastLine = startingLineNumber;
             quotedCells = 0;
+            spareQuotes = false;
             cells = new ArrayList<>(cells.size());
         }
 
@@ -149,8 +174,10 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
                 throw ErrorCode.TOO_LARGE.error(
                         "Cannot read line " + lastLine + ": it has over " + MOST_FIELDS + " fields");
             }
-            int skipped = spaceAfterSeparator && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
-            cells.add(length == skipped && !quoted ? null : new String(text, offset + skipped, length - skipped));
+            int skipped = separator.spaced() && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
+            String cell = new String(text, offset + skipped, length - skipped);
+            cells.add(cell.isEmpty() && !quoted ? null : cell);
+            spareQuotes = spareQuotes || (quoted && !CsvOutput.needsQuotes(cell));
             quotedCells += quoted ? 1 : 0;
         }
 
@@ -161,7 +188,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
         @Override
         protected Line buildRecord() {
-            return new Line(getStartingLineNumber(), cells, quotedCells == cells.size());
+            return new Line(getStartingLineNumber(), cells, quotedCells, spareQuotes);
         }
     }
 }

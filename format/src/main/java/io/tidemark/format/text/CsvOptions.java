@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a CSV file does not say about itself.
- *
- * @param rawText turns off the {@link FormulaGuard}
  */
-public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quotedEmpty, boolean rawText) {
+public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quotedEmpty, Apostrophes apostrophes) {
     public static final CsvOptions DEFAULT =
-            new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, QuotedEmpty.AUTO, false);
+            new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, QuotedEmpty.AUTO, Apostrophes.AUTO);
 
     /** What a line with no value in it means. */
     public enum EmptyRows {
@@ -37,6 +35,23 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quote
         NULL
     }
 
+    /** What an apostrophe before the start of a formula means. */
+    public enum Apostrophes {
+        /** Text, except in the lines that Tidemark marked as guarded. */
+        AUTO,
+        /** Always text. Output gets no {@link FormulaGuard}. */
+        KEEP,
+        /** Always the guard, as in files of earlier releases. */
+        REMOVE;
+
+        public static Apostrophes of(boolean rawText, boolean guardedText) {
+            if (rawText && guardedText) {
+                throw ErrorCode.INVALID.error("Cannot use both raw-text and guarded-text. Choose one.");
+            }
+            return rawText ? KEEP : guardedText ? REMOVE : AUTO;
+        }
+    }
+
     /** Reads the parameters of a header such as {@code text/csv; charset=utf-16; empty-rows=skip; raw-text=true}. */
     public static CsvOptions ofHeader(@Nullable String header) {
         Map<String, String> parameters = new HashMap<>();
@@ -52,7 +67,8 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quote
                     Charset.forName(parameters.getOrDefault("charset", "UTF-8")),
                     EmptyRows.valueOf(parameters.getOrDefault("empty-rows", "AUTO")),
                     QuotedEmpty.valueOf(parameters.getOrDefault("quoted-empty", "AUTO")),
-                    "TRUE".equals(parameters.get("raw-text")));
+                    Apostrophes.of(
+                            "TRUE".equals(parameters.get("raw-text")), "TRUE".equals(parameters.get("guarded-text"))));
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID.error(
                     "Invalid media type '" + header

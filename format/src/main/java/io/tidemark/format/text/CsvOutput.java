@@ -12,16 +12,15 @@ import java.util.Map;
 
 /** Rows as RFC 4180 CSV under a header. Null is an empty cell, and empty text is {@code ""}. */
 final class CsvOutput implements TextOutput {
-    private static final QuoteStrategy QUOTES = new QuoteStrategy() {
+    private final QuoteStrategy quotes = new QuoteStrategy() {
         @Override
         public boolean quoteEmpty(int line, int field) {
             return true;
         }
 
-        // A reader may split on these, and the cell that it then sees could start a formula.
         @Override
         public boolean quoteValue(int line, int field, String value) {
-            return value.indexOf(';') >= 0 || value.indexOf('\t') >= 0 || value.indexOf('|') >= 0;
+            return guardedLine || needsQuotes(value);
         }
     };
 
@@ -29,13 +28,16 @@ final class CsvOutput implements TextOutput {
     private final List<Column> columns;
     private final boolean rawText;
 
+    /** Such a line has all its values in quotes, by which {@link GuardedLines} knows it. */
+    private boolean guardedLine;
+
     CsvOutput(OutputStream output, List<Column> columns, CsvOptions options) {
-        this(output, columns, options.rawText());
+        this(output, columns, options.apostrophes() == CsvOptions.Apostrophes.KEEP);
         csv.writeRecord(columns.stream().map(column -> guarded(column.name())).toList());
     }
 
     private CsvOutput(OutputStream output, List<Column> columns, boolean rawText) {
-        this.csv = CsvWriter.builder().quoteStrategy(QUOTES).build(output, StandardCharsets.UTF_8);
+        this.csv = CsvWriter.builder().quoteStrategy(quotes).build(output, StandardCharsets.UTF_8);
         this.columns = columns;
         this.rawText = rawText;
     }
@@ -43,10 +45,12 @@ final class CsvOutput implements TextOutput {
     @Override
     public void write(Object[] row) {
         String[] cells = new String[columns.size()];
+        guardedLine = false;
         for (int i = 0; i < cells.length; i++) {
             if (row[i] != null) {
                 String text = JsonValues.cellText(columns.get(i).type(), row[i]);
                 cells[i] = row[i] instanceof Number ? text : guarded(text);
+                guardedLine |= !rawText && FormulaGuard.looksProtected(cells[i]);
             }
         }
         csv.writeRecord(cells);
@@ -71,6 +75,19 @@ final class CsvOutput implements TextOutput {
     @Override
     public void finishWith(Map<String, ?> fields) {
         flush();
+    }
+
+    /**
+     * Beyond what RFC 4180 asks: a reader may split on other separators, and the cell that it then sees could start a
+     * formula. It may also take a first space for part of the separator, and {@code #} for a comment.
+     */
+    static boolean needsQuotes(String value) {
+        for (int i = 0; i < value.length(); i++) {
+            if (",\"\r\n;\t|".indexOf(value.charAt(i)) >= 0) {
+                return true;
+            }
+        }
+        return value.isEmpty() || value.startsWith(" ") || value.startsWith("#");
     }
 
     private String guarded(String text) {

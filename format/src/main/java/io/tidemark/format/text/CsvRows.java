@@ -21,6 +21,7 @@ final class CsvRows extends Lookahead<Object[]> {
     private final List<Column> columns;
     private final CsvOptions options;
     private final int[] positions;
+    private final GuardedLines guards;
     private boolean allQuoted;
 
     CsvRows(InputStream input, List<Column> columns, CsvOptions options) {
@@ -29,6 +30,7 @@ final class CsvRows extends Lookahead<Object[]> {
         this.options = options;
         CsvLines.Line header = lines.header();
         this.positions = positionsOf(header, new ColumnNames(columns));
+        this.guards = new GuardedLines(options.apostrophes(), header, lines.separator());
         this.allQuoted = header.allQuoted();
     }
 
@@ -38,7 +40,7 @@ final class CsvRows extends Lookahead<Object[]> {
             int[] positions = header.cells().stream()
                     .mapToInt(name -> name == null || name.isBlank()
                             ? UNNAMED
-                            : names.claim(options.rawText() ? name : FormulaGuard.restore(name), seen))
+                            : names.claim(names.has(name) ? name : FormulaGuard.restore(name), seen))
                     .toArray();
             names.requireAll(seen);
             return positions;
@@ -55,7 +57,7 @@ final class CsvRows extends Lookahead<Object[]> {
             try {
                 if (!isPadding(line)) {
                     allQuoted &= line.allQuoted();
-                    return rowOf(line.cells());
+                    return rowOf(line.cells(), guards.isGuarded(line));
                 }
             } catch (TidemarkException e) {
                 throw InputErrors.atLine(line.number(), e.getMessage());
@@ -78,7 +80,7 @@ final class CsvRows extends Lookahead<Object[]> {
         return options.emptyRows() != CsvOptions.EmptyRows.KEEP;
     }
 
-    private Object[] rowOf(List<@Nullable String> cells) {
+    private Object[] rowOf(List<@Nullable String> cells, boolean guarded) {
         if (cells.size() != positions.length) {
             throw ErrorCode.INVALID.error("It has " + cells.size() + " fields and the header has " + positions.length
                     + ". Put quotes around a value that holds '" + lines.separator() + "' or a line break.");
@@ -87,7 +89,10 @@ final class CsvRows extends Lookahead<Object[]> {
         for (int i = 0; i < positions.length; i++) {
             String cell = cells.get(i);
             if (positions[i] != UNNAMED) {
-                row[positions[i]] = valueOf(columns.get(positions[i]), cell);
+                Column column = columns.get(positions[i]);
+                // Only text can have an apostrophe of its own.
+                boolean restore = guarded || column.type() != Type.Primitive.STRING;
+                row[positions[i]] = valueOf(column, restore && cell != null ? FormulaGuard.restore(cell) : cell);
             } else if (cell != null && !cell.isBlank()) {
                 throw ErrorCode.INVALID.error(
                         "Field " + (i + 1) + " holds '" + Values.abbreviate(cell) + "' but has no name in the header");
@@ -98,8 +103,7 @@ final class CsvRows extends Lookahead<Object[]> {
 
     private @Nullable Object valueOf(Column column, @Nullable String cell) {
         try {
-            Object value =
-                    cell == null ? null : parse(column.type(), options.rawText() ? cell : FormulaGuard.restore(cell));
+            Object value = cell == null ? null : parse(column.type(), cell);
             if (value == null && column.required()) {
                 throw ErrorCode.INVALID.error("A value is required");
             }

@@ -1,8 +1,11 @@
 package io.tidemark.format.text;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a spreadsheet from running a user's text as a formula, by the apostrophe that spreadsheets themselves use. Text
- * that already has such apostrophes gets one more, so reading undoes writing exactly.
+ * that already has such apostrophes gets one more, so restoring undoes protecting exactly. {@link GuardedLines}
+ * decides where to restore.
  */
 final class FormulaGuard {
     private FormulaGuard() {}
@@ -11,8 +14,12 @@ final class FormulaGuard {
         return startsFormula(text) ? "'" + text : text;
     }
 
+    static boolean looksProtected(@Nullable String cell) {
+        return cell != null && cell.startsWith("'") && startsFormula(cell);
+    }
+
     static String restore(String cell) {
-        return cell.startsWith("'") && startsFormula(cell) ? cell.substring(1) : cell;
+        return looksProtected(cell) ? cell.substring(1) : cell;
     }
 
     private static boolean startsFormula(String text) {

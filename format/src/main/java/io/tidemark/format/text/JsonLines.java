@@ -9,7 +9,10 @@ import io.tidemark.core.TidemarkException;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 
 /** A file of JSON objects: one after another, or in one array. */
@@ -21,10 +24,13 @@ final class JsonLines<T> extends Lookahead<T> {
     private final JsonParser json;
     private final Item<T> item;
 
-    JsonLines(InputStream input, Item<T> item) {
+    JsonLines(InputStream input, Charset charset, Item<T> item) {
         this.item = item;
         try {
-            this.json = JsonValues.FACTORY.createParser(input);
+            // The parser itself reads Unicode's encodings, with their byte-order marks.
+            this.json = charset.name().startsWith("UTF-")
+                    ? JsonValues.FACTORY.createParser(input)
+                    : JsonValues.FACTORY.createParser(new InputStreamReader(input, charset.newDecoder()));
         } catch (IOException e) {
             throw InputErrors.atLine(1, String.valueOf(e.getMessage()));
         }
@@ -48,6 +54,9 @@ final class JsonLines<T> extends Lookahead<T> {
             throw e.code() == ErrorCode.INVALID
                     ? InputErrors.atLine(json.currentTokenLocation().getLineNr(), e.getMessage())
                     : e;
+        } catch (CharacterCodingException e) {
+            throw InputErrors.atLine(
+                    json.currentLocation().getLineNr(), "It, or a later one, is not in the named charset");
         } catch (CharConversionException e) {
             throw InputErrors.atLine(json.currentLocation().getLineNr(), "It is not Unicode text");
         } catch (IOException e) {

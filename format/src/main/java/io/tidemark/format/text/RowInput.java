@@ -8,6 +8,7 @@ import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -40,7 +41,7 @@ public final class RowInput {
     public Iterator<Object[]> read(MediaType type, InputStream input, List<Column> columns, CsvOptions options) {
         return switch (type) {
             case CSV -> new CsvRows(input, columns, options);
-            case JSON, JSON_LINES -> new JsonLines<>(input, new JsonRowReader(columns)::read);
+            case JSON, JSON_LINES -> new JsonLines<>(input, options.charset(), new JsonRowReader(columns)::read);
             case PARQUET -> readParquet(buffered(input), UPLOAD, columns);
         };
     }
@@ -52,7 +53,8 @@ public final class RowInput {
 
     public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
-        Iterator<Object[]> rows = blamingInput(() -> files.open(files.inspect(location, new Schema(columns, List.of())))
+        Iterator<Object[]> rows = blamingInput(() -> files.open(
+                        files.inspectTrustingText(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
                 .rows(columns, memory));
         return new Lookahead<>() {
             @Override

@@ -52,7 +52,7 @@ class ColumnGuesserTest {
             """)
     void jsonNumbersComeBackExactly(String numbers, String type) {
         String json = lines(numbers);
-        List<ColumnDefinition> guessed = ColumnGuesser.ofJsonLines(stream(json));
+        List<ColumnDefinition> guessed = ColumnGuesser.ofJsonLines(stream(json), UTF_8);
         assertThat(guessed.get(0).type()).isEqualTo(type);
         List<Column> columns = Schemas.create(guessed, List.of()).columns();
         try (SystemScheduler scheduler = new SystemScheduler()) {
@@ -67,7 +67,9 @@ class ColumnGuesserTest {
     @ParameterizedTest
     @CsvSource({"NaN 1.5,double", "1e-400,string", "1e99999999999,string", "NaN 1234567890123456.78,string"})
     void jsonNumbersThatNoTypeHoldsGiveText(String numbers, String type) {
-        assertThat(ColumnGuesser.ofJsonLines(stream(lines(numbers))).get(0).type())
+        assertThat(ColumnGuesser.ofJsonLines(stream(lines(numbers)), UTF_8)
+                        .get(0)
+                        .type())
                 .isEqualTo(type);
     }
 

@@ -97,7 +97,7 @@ class RowFilesTest {
         List<Object[]> rows =
                 List.of(new Object[] {-1L, null, -1.5}, new Object[] {2L, "", null}, new Object[] {3L, "=A1", null});
         assertThat(new String(write(MediaType.CSV, PARCELS, rows), UTF_8))
-                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n3,'=A1,\r\n");
+                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n\"3\",\"'=A1\",\r\n");
     }
 
     @ParameterizedTest
@@ -125,6 +125,59 @@ class RowFilesTest {
     void jsonAsPeopleSaveItGivesTheSameRows(String json) {
         assertThat(read(MediaType.JSON_LINES, json))
                 .containsExactly(new Object[] {1L, "00501", 2.5}, new Object[] {2L, null, null});
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,postcode\r\n1,'+44\r\n2,\"'=a,b\"\r\n",
+                "\"id\",\"postcode\"\n\"1\",\"'+44\"\n\"2\",\"'=a,b\"\n",
+                "id,postcode\n1,\"'+44\"\n2,\"'=a,b\"\n",
+                "id;postcode\n\"1\";\"'+44\"\n\"2\";\"'=a,b\"\n"
+            })
+    void anotherProgramsApostrophesStay(String csv) {
+        assertThat(read(MediaType.CSV, csv))
+                .containsExactly(new Object[] {1L, "'+44", null}, new Object[] {2L, "'=a,b", null});
+        assertThat(read(MediaType.CSV, csv.getBytes(UTF_8), PARCELS, CsvOptions.ofHeader("text/csv;guarded-text=true")))
+                .containsExactly(new Object[] {1L, "+44", null}, new Object[] {2L, "=a,b", null});
+    }
+
+    @Test
+    void anApostropheThatCouldBeTheGuardIsNeverGuessed() {
+        assertRejected(MediaType.CSV, "id,postcode\n\"1\",\"'+44\"\n\"2\",\"x\"\n", "line 3", "--raw-text");
+        byte[] needsItsQuotes = "a\n\"'=a,b\"\n".getBytes(UTF_8);
+        assertThatThrownBy(
+                        () -> read(MediaType.CSV, needsItsQuotes, columns(List.of(), "a:string"), CsvOptions.DEFAULT))
+                .hasMessageContainingAll("line 2", "--guarded-text");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", ";", "\t", "|"})
+    void quotesCountAfterTheSpaceOfASeparator(String separator) {
+        String csv = "id, postcode, price\n1, \"a \"\"b\"\"\n\", 2.5\n2, \"\", \n3,  x, \n4,,\"1\"\n\n";
+        assertThat(read(MediaType.CSV, csv.replace(",", separator)))
+                .containsExactly(
+                        new Object[] {1L, "a \"b\"\n", 2.5},
+                        new Object[] {2L, "", null},
+                        new Object[] {3L, " x", null},
+                        new Object[] {4L, null, 1.0});
+        assertRejected(MediaType.CSV, "id, postcode\n1, \"a\n2, b\n".replace(",", separator), "line 2", "quote");
+        assertRejected(MediaType.CSV, "id, postcode\n1, \"a\"b\n".replace(",", separator), "line 2", "Invalid CSV");
+    }
+
+    @Test
+    void leadingSpacesComeBackUnderNamesThatHaveThemToo() {
+        List<Column> columns = columns(List.of("id"), "id:long", " town:string");
+        List<Object[]> rows = List.of(new Object[] {1L, " Leeds"}, new Object[] {2L, " "});
+        assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
+                .containsExactlyElementsOf(rows);
+    }
+
+    @Test
+    void jsonIsReadInTheNamedCharset() {
+        byte[] latin = "{\"id\":1,\"postcode\":\"Ã©\"}".getBytes(ISO_8859_1);
+        assertThat(read(MediaType.JSON_LINES, latin, PARCELS, CsvOptions.ofHeader("application/json; charset=latin1")))
+                .containsExactly(new Object[] {1L, "Ã©", null});
     }
 
     @Test
@@ -217,7 +270,7 @@ class RowFilesTest {
                         "timestamptz",
                         "string");
         String json = "{\"a\":\"1\",\"b\":1,\"c\":[{\"d\":null}]}\n{\"B\":1.5,\"c\":[{\"d\":true}]}";
-        assertThat(ColumnGuesser.ofJsonLines(new ByteArrayInputStream(json.getBytes(UTF_8))))
+        assertThat(ColumnGuesser.ofJsonLines(new ByteArrayInputStream(json.getBytes(UTF_8)), UTF_8))
                 .extracting(column -> column.name() + ":" + column.type().replace(" ", ""))
                 .containsExactly("a:string", "b:double", "c:list<struct<d:boolean>>");
     }
