@@ -78,7 +78,7 @@ class DamageTest {
                     .toList();
             cluster.stopAll();
             original = cluster.store();
-            objects = cluster.objects("(tables|log|catalog)/.*").stream()
+            objects = cluster.objects("(tables|log|catalog|witness|layout)/.*").stream()
                     .map(original::relativize)
                     .toList();
         }
@@ -90,11 +90,14 @@ class DamageTest {
     void noAnswerIsWrongOrPartial(Harm harm, @TempDir Path dir) throws IOException {
         Set<String> noticed = new TreeSet<>();
         for (Path object : objects) {
+            // A node does not start without these, which is tested with the store.
+            if (object.startsWith("layout")) {
+                continue;
+            }
             Optional<Path> sibling = objects.stream()
                     .filter(other -> !other.equals(object) && kind(other).equals(kind(object)))
                     .findFirst();
-            if ((harm == Harm.MISSING && leavesNoTrace(object))
-                    || (harm == Harm.REPLACED_BY_A_SIBLING && sibling.isEmpty())) {
+            if (harm == Harm.REPLACED_BY_A_SIBLING && sibling.isEmpty()) {
                 continue;
             }
             try (TestCluster cluster = copy(dir.resolve(Integer.toString(objects.indexOf(object))))) {
@@ -176,15 +179,6 @@ class DamageTest {
                                 heldBack -> assertThat(heldBack).hasMessageContaining("\"damaged\""));
             }
         }
-    }
-
-    /** Without a name's entry there is no table, and without the last slot the log just ends earlier. */
-    private static boolean leavesNoTrace(Path object) {
-        return object.startsWith("catalog")
-                || object.equals(objects.stream()
-                        .filter(each -> kind(each).equals("slots"))
-                        .toList()
-                        .getLast());
     }
 
     private static String kind(Path object) {
