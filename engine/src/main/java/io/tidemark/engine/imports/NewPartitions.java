@@ -21,11 +21,14 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Lets the files of a later commit keep columns in their paths, as those of an imported folder do. */
+/** Lets the files of a later commit keep columns in their paths, as those of an imported folder do, and holds them to its {@link DurationUnits}. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
     private static final int PARALLEL_READS = 32;
+
+    private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits) {}
 
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
     public List<String> filesAt(String place, String name) {
@@ -62,27 +65,26 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         List<String> files = commit.files().stream().map(policy::check).toList();
         List<String> named = commit.files().stream().map(policy::asNamed).toList();
-        if (Stream.concat(files.stream(), named.stream()).noneMatch(file -> file.contains("="))) {
-            return commit;
-        }
         TableState table = server.table(name);
         // The ledger answers for what was committed before, even if the files are gone by now.
         if (table.ledger()
                         .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
                         .isPresent()
-                || Stream.concat(files.stream(), named.stream())
-                        .noneMatch(file -> PathValues.of(file).namesAny(table.schema()))) {
+                || !needsFooters(table, files, named)) {
             return commit;
         }
-        List<SharedInspection.Offer> offers =
-                context.scheduler().map(named, PARALLEL_READS, file -> offer(table.schema(), file));
-        if (offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
+        List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));
+        DurationUnits units = new DurationUnits(table.header().properties());
+        found.forEach(file -> units.add(file.offer.location(), file.durationUnits));
+        List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
+        if (units.added().isEmpty()
+                && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
             return commit;
         }
         PathSpellings.check(table, offers);
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(offers, PARALLEL_READS);
-        declare(table, sources);
+        declare(table, sources, units);
         return new Commit(
                 commit.requestId(),
                 commit.parts(),
@@ -92,15 +94,27 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 commit.imports());
     }
 
+    /** Most commits have neither values in paths nor durations, and their first file is taken to show the latter. */
+    private boolean needsFooters(TableState table, List<String> files, List<String> named) {
+        return Stream.concat(files.stream(), named.stream())
+                        .anyMatch(file ->
+                                file.contains("=") && PathValues.of(file).namesAny(table.schema()))
+                || DurationUnits.anyIn(table.header().properties())
+                || !context.parquet()
+                        .outlineOf(files.getFirst())
+                        .durationUnits()
+                        .isEmpty();
+    }
+
     private String realPath(Schema schema, String named) {
         String real = policy.check(named);
         return real.equals(named) || !PathValues.of(named).namesAny(schema)
                 ? real
-                : offer(schema, named).location();
+                : find(schema, named).offer.location();
     }
 
     /** A file is known by its real path, so a value that only a link's path has would be lost. */
-    private SharedInspection.Offer offer(Schema schema, String named) {
+    private Found find(Schema schema, String named) {
         String real = policy.check(named);
         FileOutline file = context.parquet().outlineOf(real);
         Binding binding = PathValues.of(real).bind(schema, file);
@@ -114,13 +128,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         + column.name() + "'. Put the file itself there.");
             }
         }
-        return new SharedInspection.Offer(real, binding);
+        return new Found(new SharedInspection.Offer(real, binding), file.durationUnits());
     }
 
-    private void declare(TableState table, List<ParquetSource> sources) {
-        Map<String, String> changes = PathColumns.changes(
+    private void declare(TableState table, List<ParquetSource> sources, DurationUnits units) {
+        Map<String, String> changes = new TreeMap<>(units.added());
+        changes.putAll(PathColumns.changes(
                 table.header().properties(),
-                sources.stream().map(ParquetSource::binding).toList());
+                sources.stream().map(ParquetSource::binding).toList()));
         if (!changes.isEmpty()) {
             // Bound to the instant that it was worked out from, so that it cannot undo another commit's addition.
             server.execute(table, new AlterTable(new TableAltered(null, changes, List.of())).asOf(table::instant));

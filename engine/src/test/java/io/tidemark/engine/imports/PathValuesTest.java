@@ -9,6 +9,7 @@ import io.tidemark.format.schema.Schemas;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,7 +53,7 @@ class PathValuesTest {
         return PathValues.of(location)
                 .bind(
                         Schemas.create(List.of(new ColumnDefinition("v", type, false)), List.of()),
-                        new FileOutline(List.of(), writer))
+                        new FileOutline(List.of(), writer, Map.of(), List.of()))
                 .constants()
                 .values();
     }

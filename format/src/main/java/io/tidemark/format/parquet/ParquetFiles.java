@@ -24,7 +24,6 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -75,8 +74,8 @@ public final class ParquetFiles {
             Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
             Inspected file = new Inspected(
                     unbound.source().withBinding(binding), unbound.footer(), unbound.metadata(), unbound.stored());
-            Projection projection = new Projection(
-                    location, file.footer().schema(), file.source().binding(), schema.columns());
+            Projection projection =
+                    new Projection(location, file.footer(), file.source().binding(), schema.columns());
             ParquetSource source = checkValues(file, schema, projection, readText);
             List<String> extra = projection.unusedFields();
             if (!extra.isEmpty() && !binding.byFieldId()) {
@@ -98,7 +97,7 @@ public final class ParquetFiles {
 
     /** Columns for a table that holds this file. All are optional, since the next file may have nulls. */
     public List<ColumnDefinition> columnsOf(String location) {
-        return fieldsOf(location).stream()
+        return outlineOf(location).fieldsForNewTable(location).stream()
                 .map(field -> new ColumnDefinition(field.name(), Types.name(field.type()), false))
                 .toList();
     }
@@ -123,7 +122,7 @@ public final class ParquetFiles {
         Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
         FileMetaData metadata = trailer.decode();
         Projection projection =
-                new Projection(source.location(), Footer.of(trailer, metadata).schema(), source.binding(), columns);
+                new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
         return FileBounds.of(metadata, projection, columns);
     }
 
@@ -133,9 +132,7 @@ public final class ParquetFiles {
 
     public FileOutline outlineOf(String location) {
         Inspected file = asInput(location, () -> inspectForeign(location, Binding.BY_NAME));
-        return new FileOutline(
-                file.footer().schema().fields(),
-                Objects.requireNonNullElse(file.metadata().getCreated_by(), ""));
+        return FileOutline.of(file.footer().schema().fields(), file.metadata());
     }
 
     private StoredFile stored(ParquetSource source) {
@@ -195,7 +192,7 @@ public final class ParquetFiles {
         ParquetSource source = file.source();
         Binding binding = source.binding();
         String ofValues =
-                new ValueCheck(file.stored(), file.metadata(), scheduler, readText).run(file.footer(), projection);
+                new ValueCheck(file.stored(), file.footer(), file.metadata(), scheduler, readText).run(projection);
         List<FileField> fields = file.footer().schema().fields();
         return source.withBinding(binding.inspected(
                 Quirks.find(fields, schema.columns(), binding.byFieldId()).orElse(ofValues),

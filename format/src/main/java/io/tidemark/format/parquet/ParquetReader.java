@@ -62,6 +62,6 @@ public final class ParquetReader {
     }
 
     private Projection project(List<Column> columns) {
-        return new Projection(file.stored().location(), file.footer().schema(), binding, columns);
+        return new Projection(file.stored().location(), file.footer(), binding, columns);
     }
 }

@@ -13,6 +13,7 @@ import io.tidemark.format.parquet.read.ChunkValues;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -20,8 +21,6 @@ import io.tidemark.store.Locations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.time.temporal.JulianFields;
 import java.util.BitSet;
 import java.util.List;
@@ -54,21 +53,21 @@ final class ValueCheck {
     private final FileMetaData metadata;
     private final Scheduler scheduler;
     private final boolean readText;
-    private final LegacyCalendar calendar;
+    private final Footer footer;
     private @Nullable String quirk;
 
     /** @param readText whether to read columns that are marked as UTF-8, which Spark and Arrow do not enforce */
-    ValueCheck(StoredFile file, FileMetaData metadata, Scheduler scheduler, boolean readText) {
+    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, boolean readText) {
         this.file = file;
         this.metadata = metadata;
         this.scheduler = scheduler;
         this.readText = readText;
-        this.calendar = new LegacyCalendar(metadata);
+        this.footer = footer;
     }
 
     /** Returns the {@link Quirks quirk} that only the values show, if there is one. */
     @Nullable
-    String run(Footer footer, Projection projection) {
+    String run(Projection projection) {
         List<RowGroup> groups = metadata.getRow_groups().stream()
                 .filter(group -> group.getNum_rows() > 0)
                 .toList();
@@ -116,7 +115,7 @@ final class ValueCheck {
         if (statistics.getNull_count() == chunk.values()) {
             return null;
         }
-        Instant safeFrom = calendar.safeFrom(leaf.meaning());
+        Instant safeFrom = footer.safeFrom().get(leaf.index());
         boolean boundsMatter =
                 Conversions.narrows(leaf, type) || kind == Kind.MILLIS || kind == Kind.DECIMAL || safeFrom != null;
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
@@ -127,14 +126,15 @@ final class ValueCheck {
         if (!mustRead && !boundsMatter) {
             return null;
         }
-        Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, type));
+        Conversion plain = Objects.requireNonNull(Conversions.of(leaf, type));
+        Conversion conversion = safeFrom == null ? plain : new LegacyTimes(plain, safeFrom);
         ChunkValues.Visitor check = (bytes, start, length) -> {
             if (kind == Kind.INT96 && isOrdinaryInt96(bytes, start)) {
                 return;
             }
             Object value = convert(leaf, type, conversion, bytes, start, length);
-            if (safeFrom != null || kind == Kind.INT96) {
-                checkTime(leaf, instantOf(value), safeFrom);
+            if (kind == Kind.INT96) {
+                noteOverflow(leaf, LegacyTimes.instantOf(value));
             }
         };
         if (mustRead) {
@@ -195,31 +195,11 @@ final class ValueCheck {
         }
     }
 
-    private void checkTime(Leaf leaf, Instant time, @Nullable Instant safeFrom) {
-        if (safeFrom != null && time.isBefore(safeFrom)) {
-            throw refuse(
-                    leaf,
-                    "has a value before " + LocalDate.ofInstant(safeFrom, ZoneOffset.UTC)
-                            + " in the legacy Julian calendar of Spark and Hive, which would read as another day or time."
-                            + " Rewrite the file with Spark, with spark.sql.parquet.datetimeRebaseModeInWrite and"
-                            + " spark.sql.parquet.int96RebaseModeInWrite set to CORRECTED");
-        }
+    private void noteOverflow(Leaf leaf, Instant time) {
         // Arrow reads INT96 as nanoseconds, and lets them overflow.
-        if (quirk == null
-                && leaf.meaning().kind() == Kind.INT96
-                && (time.isBefore(FIRST_IN_NANOSECONDS) || time.isAfter(LAST_IN_NANOSECONDS))) {
+        if (quirk == null && (time.isBefore(FIRST_IN_NANOSECONDS) || time.isAfter(LAST_IN_NANOSECONDS))) {
             quirk = "'" + leaf.name() + "' has an INT96 time outside the years 1677 to 2262";
         }
-    }
-
-    private static Instant instantOf(Object value) {
-        if (value instanceof LocalDate date) {
-            return date.atStartOfDay().toInstant(ZoneOffset.UTC);
-        }
-        if (value instanceof LocalDateTime time) {
-            return time.toInstant(ZoneOffset.UTC);
-        }
-        return value instanceof Long nanos ? Instant.EPOCH.plusNanos(nanos) : (Instant) value;
     }
 
     private static boolean isWhole(byte @Nullable [] bound, Leaf leaf) {

@@ -7,6 +7,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.FolderStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,6 +20,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +105,40 @@ class ForeignTimesTest {
         assertRefusedIf(legacyDates, "date", LocalDate.EPOCH, first.minusDays(1));
         write("int96 v", int96("1970-01-01", 0), int96("1899-12-31", 0));
         assertRefusedIf(legacyInt96, "timestamptz", Instant.EPOCH, Instant.parse("1899-12-31T00:00:00Z"));
+    }
+
+    @Test
+    void aJulianDayOfAnEarlyHiveIsRefusedAndNeverRead() throws IOException {
+        MessageType type = MessageTypeParser.parseMessageType("message hive_schema { optional int32 day (DATE); }");
+        Path file = folder.resolve(NAME);
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(type)
+                .build()) {
+            writer.write(new SimpleGroup(type).append("day", 0));
+            writer.write(new SimpleGroup(type).append("day", -719_164));
+        }
+        fixture.store.put(NAME, Files.readAllBytes(file));
+        Schema schema = Fixture.schema("day date");
+        assertThatThrownBy(() -> fixture.files.inspect(NAME, schema)).hasMessageContaining("Julian calendar");
+
+        ParquetReader takenEarlier = fixture.files.open(
+                fixture.files.inspectOwn(NAME, Files.size(file)).withBinding(Binding.BY_NAME));
+        assertThat(takenEarlier.fetch(schema.columns(), new int[] {0})).containsExactly(new Object[] {LocalDate.EPOCH});
+        assertThatThrownBy(() -> takenEarlier.fetch(schema.columns(), new int[] {1}))
+                .hasMessageContaining("Julian calendar");
+    }
+
+    @Test
+    void anIntervalGivesNoColumnButFitsOneThatWasDeclaredBinary() throws IOException {
+        fixture.writeForeign(
+                folder.resolve(NAME),
+                "optional fixed_len_byte_array(12) took (INTERVAL);",
+                options -> options,
+                1,
+                (row, i) -> row.add("took", Binary.fromConstantByteArray(new byte[12])));
+        assertThatThrownBy(() -> fixture.files.columnsOf(NAME)).hasMessageContainingAll("'took'", "interval");
+        assertThat(fixture.files.inspect(NAME, Fixture.schema("took binary")).rows())
+                .isOne();
     }
 
     @Test

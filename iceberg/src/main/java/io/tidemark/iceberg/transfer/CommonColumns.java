@@ -9,13 +9,20 @@ import io.tidemark.format.schema.Types;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** The columns that hold every field of some files. Where no type holds all, the first stays and the misfit is refused later. */
 final class CommonColumns {
     private static final List<List<Type>> WIDENINGS = List.of(
-            List.of(Type.Primitive.INT, Type.Primitive.LONG), List.of(Type.Primitive.FLOAT, Type.Primitive.DOUBLE));
+            List.of(Type.Primitive.INT, Type.Primitive.LONG),
+            List.of(Type.Primitive.FLOAT, Type.Primitive.DOUBLE),
+            List.of(Type.Primitive.STRING, Type.Primitive.BINARY),
+            List.of(Type.Primitive.BINARY, Type.Primitive.UUID),
+            List.of(Type.Primitive.TIMESTAMP, Type.Primitive.TIMESTAMPTZ));
+    private static final Map<Type, Type> AS_DECIMALS =
+            Map.of(Type.Primitive.INT, new Type.Decimal(10, 0), Type.Primitive.LONG, new Type.Decimal(19, 0));
 
     private CommonColumns() {}
 
@@ -58,7 +65,9 @@ final class CommonColumns {
     }
 
     private static Type wider(Type first, Type second) {
-        if (first instanceof Type.Decimal a && second instanceof Type.Decimal b) {
+        if ((first instanceof Type.Decimal || second instanceof Type.Decimal)
+                && AS_DECIMALS.getOrDefault(first, first) instanceof Type.Decimal a
+                && AS_DECIMALS.getOrDefault(second, second) instanceof Type.Decimal b) {
             int scale = Math.max(a.scale(), b.scale());
             int wholeDigits = Math.max(a.precision() - a.scale(), b.precision() - b.scale());
             return new Type.Decimal(Math.min(Types.MAX_DECIMAL_PRECISION, wholeDigits + scale), scale);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Schema;
@@ -104,6 +105,7 @@ public final class Exporter {
         Map<String, String> properties = new HashMap<>(metadata.properties());
         properties.remove(PathColumns.PROPERTY);
         properties.remove(PathColumns.DECLARED);
+        properties.keySet().removeIf(name -> name.startsWith(DurationUnits.PREFIX));
         properties.putAll(IcebergSchemas.commentsOf(metadata.schema()));
         List<Integer> key = List.copyOf(metadata.schema().identifierFieldIds());
         return new IcebergView(

@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.transfer;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.PartitionFolder;
 import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
@@ -49,12 +50,15 @@ final class FolderSource {
                         location -> new Found(
                                 location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
+        DurationUnits units = new DurationUnits(Map.of());
+        files.forEach(file -> units.add(file.location, file.outline.durationUnits()));
         return new ForeignTable(
                 new Description(schema.columns(), List.of(), Map.of()),
                 0,
                 files.stream()
                         .map(file -> new ForeignTable.File(file.location, bind(schema, file), new RoaringBitmap()))
-                        .toList());
+                        .toList(),
+                units.added());
     }
 
     /** A later commit names no folder and goes by the whole path. The same file must not give other values here. */
@@ -78,7 +82,7 @@ final class FolderSource {
     private static List<ColumnDefinition> columnsOf(List<Found> files) {
         Map<String, ColumnDefinition> columns = new LinkedHashMap<>();
         CommonColumns.of(files.stream()
-                        .flatMap(file -> file.outline.fields().stream())
+                        .flatMap(file -> file.outline.fieldsForNewTable(file.location).stream())
                         .toList())
                 .forEach(column -> columns.put(column.name().toLowerCase(Locale.ROOT), ColumnDefinition.of(column)));
         Map<String, String> names = new LinkedHashMap<>();

@@ -1,13 +1,19 @@
 package io.tidemark.format.parquet.footer;
 
 import io.tidemark.core.DamagedObjectException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 
-/** What reading needs from a file's metadata, checked, and small enough to cache. */
-public record Footer(FileSchema schema, List<Group> groups, int rows) {
+/**
+ * What reading needs from a file's metadata, checked, and small enough to cache.
+ *
+ * @param safeFrom by leaf, the earliest time that a column in the {@link LegacyCalendar} has in common with ours
+ */
+public record Footer(FileSchema schema, List<Group> groups, int rows, Map<Integer, Instant> safeFrom) {
     private static final int BYTES_PER_LEAF = 400;
     private static final int BYTES_PER_CHUNK = 88;
 
@@ -29,7 +35,7 @@ public record Footer(FileSchema schema, List<Group> groups, int rows) {
             if (metadata.getNum_rows() != rows && metadata.getNum_rows() != 0) {
                 throw new IllegalArgumentException("its row groups do not add up to its row count");
             }
-            return new Footer(schema, groups, rows);
+            return new Footer(schema, groups, rows, new LegacyCalendar(metadata).safeFrom(schema.leaves()));
         } catch (RuntimeException e) {
             throw new DamagedObjectException(
                     trailer.location(), "its Parquet footer is unusable: " + e.getMessage(), e);

@@ -5,14 +5,16 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.FileField.Shape;
-import io.tidemark.format.parquet.footer.FileSchema;
+import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,16 +37,18 @@ public final class Projection {
 
     private final String location;
     private final Binding binding;
+    private final Footer footer;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
     private final Deque<Integer> nullLevelsAround = new ArrayDeque<>();
     private final FieldReader[] readers;
 
     /** Throws {@link DamagedObjectException} if a field has the wrong type or a required one is missing. */
-    public Projection(String location, FileSchema schema, Binding binding, List<Column> columns) {
+    public Projection(String location, Footer footer, Binding binding, List<Column> columns) {
         this.location = location;
         this.binding = binding;
-        this.readers = bindAll(columns, schema.fields(), "", true).toArray(FieldReader[]::new);
+        this.footer = footer;
+        this.readers = bindAll(columns, footer.schema().fields(), "", true).toArray(FieldReader[]::new);
     }
 
     public List<Source> sources() {
@@ -148,7 +152,9 @@ public final class Projection {
                 throw wrongType(column, field, name);
             }
             sources.add(new Source(field.firstLeaf(), column, neverNull, List.copyOf(nullLevelsAround)));
-            return new FieldReader.Flat(first, conversion, column.required());
+            Instant safeFrom = footer.safeFrom().get(leaf.index());
+            return new FieldReader.Flat(
+                    first, safeFrom == null ? conversion : new LegacyTimes(conversion, safeFrom), column.required());
         }
         List<Column> inner = Types.children(type);
         List<FieldReader> children = new ArrayList<>();

@@ -1,6 +1,5 @@
-package io.tidemark.format.parquet;
+package io.tidemark.format.parquet.footer;
 
-import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.schema.Type;
 import java.time.Instant;
@@ -24,20 +23,40 @@ final class LegacyCalendar {
     private static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
     private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
     private static final String SPARK = "org.apache.spark.";
+    private static final String HIVE_PROLEPTIC = "writer.date.proleptic";
     private static final Pattern RELEASE = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})");
     private static final Set<String> UTC = Set.of("UTC", "Etc/UTC", "GMT", "Z");
 
     private final Map<String, String> notes = new HashMap<>();
+    private final boolean legacyHive;
 
     LegacyCalendar(FileMetaData metadata) {
         for (KeyValue note : Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
             notes.put(note.getKey(), Objects.requireNonNullElse(note.getValue(), ""));
         }
+        // Hive left no note before it had a choice, and then shows only by the name of its schema.
+        legacyHive = notes.containsKey(HIVE_PROLEPTIC)
+                ? "false".equals(notes.get(HIVE_PROLEPTIC))
+                : "hive_schema".equals(metadata.getSchema().get(0).getName()) && isByParquetJava(metadata);
+    }
+
+    private static boolean isByParquetJava(FileMetaData metadata) {
+        return !metadata.isSetCreated_by() || metadata.getCreated_by().startsWith("parquet-mr");
+    }
+
+    Map<Integer, Instant> safeFrom(List<Leaf> leaves) {
+        Map<Integer, Instant> times = new HashMap<>();
+        for (Leaf leaf : leaves) {
+            Instant time = safeFrom(leaf.meaning());
+            if (time != null) {
+                times.put(leaf.index(), time);
+            }
+        }
+        return Map.copyOf(times);
     }
 
     /** The earliest time that means the same to everyone, or null if all of the column's do. */
-    @Nullable
-    Instant safeFrom(Meaning meaning) {
+    private @Nullable Instant safeFrom(Meaning meaning) {
         boolean date = meaning.kind() == Kind.DATE;
         // Spark has never shifted its timestamps with no zone.
         if (!date && meaning.type() != Type.Primitive.TIMESTAMPTZ) {
@@ -47,7 +66,7 @@ final class LegacyCalendar {
         boolean bySpark = int96
                 ? notes.containsKey(SPARK + "legacyINT96") || isSparkBefore(3, 1)
                 : notes.containsKey(SPARK + "legacyDateTime") || isSparkBefore(3, 0);
-        boolean byHive = "false".equals(notes.get("writer.date.proleptic")) && (date || int96);
+        boolean byHive = legacyHive && (date || int96);
         if (!bySpark && !byHive) {
             return null;
         }
