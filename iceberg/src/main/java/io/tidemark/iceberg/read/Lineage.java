@@ -2,6 +2,7 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson.Listed;
+import io.tidemark.iceberg.write.WritersProgress;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
@@ -78,7 +79,7 @@ final class Lineage {
      * of time between two of them would seem to have no commits.
      */
     private void addWritersBefore(Snapshot oldest, long cutMillis) {
-        for (Snapshot last : state.ledger().writers().oldestFirst()) {
+        for (Snapshot last : WritersProgress.lastSnapshots(state)) {
             if (last.instant() < oldest.instant()) {
                 addUnreadable(last.id(), last.instant(), cutMillis, summaryOf(state, last), UNLISTED);
             }
