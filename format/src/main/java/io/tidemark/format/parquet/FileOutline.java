@@ -1,7 +1,11 @@
 package io.tidemark.format.parquet;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,9 +29,32 @@ public record FileOutline(
                 Objects.requireNonNullElse(metadata.getCreated_by(), ""),
                 ArrowDurations.unitsOf(metadata),
                 metadata.getSchema().stream()
-                        .filter(FileOutline::hasNoTableType)
+                        .filter(element -> hasNoTableType(element) || isNotedAsGeometry(element, metadata))
                         .map(SchemaElement::getName)
                         .toList());
+    }
+
+    /** GeoParquet's first version has only a note, which names its columns in JSON. */
+    private static boolean isNotedAsGeometry(SchemaElement element, FileMetaData metadata) {
+        return metadata.isSetKey_value_metadata()
+                && metadata.getKey_value_metadata().stream()
+                        .anyMatch(note -> note.getKey().equals("geo")
+                                && note.isSetValue()
+                                && namesGeometry(note.getValue(), element.getName()));
+    }
+
+    private static boolean namesGeometry(String note, String field) {
+        try (JsonParser json = new JsonFactory().createParser(note)) {
+            JsonPointer column = JsonPointer.compile("/columns").appendProperty(field);
+            while (json.nextToken() != null) {
+                if (json.getParsingContext().pathAsPointer().equals(column)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException notGeoParquet) {
+            return false;
+        }
     }
 
     public boolean holds(String column) {

@@ -142,6 +142,19 @@ class ForeignTimesTest {
     }
 
     @Test
+    void aGeometryThatOnlyANoteNamesGivesNoColumn() throws IOException {
+        for (String named : List.of("place", "dropped")) {
+            fixture.writeForeign(
+                    folder.resolve(NAME),
+                    "optional binary place;",
+                    options -> options.withExtraMetaData(Map.of("geo", "{\"columns\":{\"" + named + "\":{}}}")),
+                    1,
+                    (row, i) -> {});
+            assertThat(fixture.files.outlineOf(NAME).untyped()).hasSize(named.equals("place") ? 1 : 0);
+        }
+    }
+
+    @Test
     void timesThatIcebergReadersMisreadAreMarked() throws IOException {
         write("int64 v (TIMESTAMP(MILLIS,true))", 1L);
         assertThat(quirk()).contains("another type");

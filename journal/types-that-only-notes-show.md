@@ -1,0 +1,16 @@
+# Types that only a note or a name shows
+
+Outside tests of imports and a review of known bugs found these. The tests are in `ForeignTimesTest` and `ImportedValuesTest`.
+
+- **Hive 2's Julian dates** got in, since that Hive leaves no note. Its schema's name now marks it. Reads make the same check, so a value that an earlier release let in is an error and no longer another day.
+  An index still holds the stored day, so a lookup of the day that was meant finds nothing.
+- **Durations** in two units became different numbers. Converting would change what older nodes read, and their log has no room for a file's unit. So a table property holds the unit, and another is refused.
+  A commit of `files` reads its first footer once more to look for durations. Uploaded Parquet is not held to the unit, and older imports left none.
+- **Intervals, variants and geometries** lost their types in compaction. They give no new table its columns now, but still fit a column that a user declared as binary. DuckDB's default geometry showed only in
+  GeoParquet's note, which we missed at first.
+- **A folder's widest type** depended on the order of its files, because only three widenings were known.
+
+## Still open: times of day that 0.1.0 imported
+
+Those files keep their own unit. Converting on read would make rows disagree with their index entries, and with older nodes. Failing on each such file would close tables that have one unit and are right.
+A fix must compare the units of all of a table's old files, and rebuild its indexes. That was not tried. Importing the files into a new table mends them.
