@@ -42,7 +42,7 @@ It comes from reading each caller of the store's `delete` and each record of the
 | Any record, and any refusal | The conditional put of its slot won, or the slot holds its bytes, and the boundary has not passed it |
 | A commit of parts | The sequencer has read each sidecar, and the footer at the end of each data file |
 | An Iceberg commit | The receiving server has read each footer, and the sequencer has seen each file in its own store* |
-| A commit or import of files in place | A node has read each footer. Its size and ETag are kept, and the file stays its owner's |
+| A commit or import of files in place | A node has read each footer. Its size and ETag are kept, and the file stays its owner's. The sequencer has seen the keys that it stored for it* |
 | A repeat | The ledger of a state that a confirmed sequencer holds* |
 | An uploaded part | The store's reply only. It promises nothing until its commit |
 
@@ -51,5 +51,4 @@ It comes from reading each caller of the store's `delete` and each record of the
 - An object of the right length with wrong bytes passes both looks. Only reading every output back would find it.
 - Vectors and logged deletes are looked for once. One that the store loses afterwards has no older copy, like any other object that it loses.
 - `Garbage.namedBy` alone knows what a state names. The simulation checks it against a list of its own after every deletion.
-- The sequencer's own put of a commit's keys, for files that it has read, rests on the store's reply. The files stay, so no row is lost, but reads fail until it is restored.
 - A sequencer of 0.3.0 has none of the new guards for as long as it leads.

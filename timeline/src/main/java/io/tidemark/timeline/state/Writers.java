@@ -1,7 +1,6 @@
 package io.tidemark.timeline.state;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.pcollections.TreePMap;
@@ -20,12 +19,6 @@ public record Writers(TreePMap<String, Snapshot> last) {
 
     public Optional<Snapshot> lastOf(String writer) {
         return Optional.ofNullable(last.get(writer));
-    }
-
-    public List<Snapshot> oldestFirst() {
-        return last.values().stream()
-                .sorted(Comparator.comparingLong(Snapshot::instant))
-                .toList();
     }
 
     Writers plus(String writer, Snapshot snapshot) {
