@@ -80,9 +80,9 @@ public final class Importer {
                 foreign.lastColumnId(),
                 request.properties());
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
-        TableHeader header = pathColumns.isEmpty()
-                ? plain
-                : plain.withProperties(plain.properties().plus(PathColumns.PROPERTY, pathColumns));
+        TableHeader header = plain.withProperties(plain.properties()
+                .plusAll(foreign.properties())
+                .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
         String requestId = Objects.requireNonNullElse(request.requestId(), "import-" + header.id());
         List<Command> first =
                 foreign.files().isEmpty() ? List.of() : List.of(commitOf(requestId, header, foreign.files()));
