@@ -27,4 +27,4 @@ it in `probe/peers/`. A node that cannot write to the log's store meets nobody n
 **Tests.** `CopiedStoreTest`, `OlderPeersTest`, `BackupTest.aTrialLeavesTheLiveClusterAlone`, and in the simulation `Oddity.COPIED_STORE` with the mutation `foreign-worker`. The real 0.3.0 was also run as the live cluster, as the
 copy, and as half of the live cluster, with no table lost.
 
-**The forwarded drop** was a lead that an earlier try had not shown. It was not reproduced on 0.3.0 here either, but it uses the same route, and `CopiedStoreTest` drops a table on the copy and still finds it in the original.
+**The forwarded drop** was a lead that an earlier try had not shown. It is real: with the guard taken out, `CopiedStoreTest` drops a table through the copy's server, and the live table is gone.
