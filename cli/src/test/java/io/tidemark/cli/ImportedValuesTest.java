@@ -7,6 +7,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,38 @@ class ImportedValuesTest {
         shell.ok("import commas lake/commas --key \"a,b\"");
         try (TidemarkClient client = connect()) {
             assertThat(client.table("commas").info().key()).containsExactly("a,b");
+        }
+    }
+
+    @Test
+    void aFolderGetsItsWidestTypesWhicheverFileIsFirst() throws IOException {
+        save("widest/a", "n:long s:string", "{\"n\":9000000000000000000,\"s\":\"a\"}");
+        save("widest/b", "n:decimal(5,2) s:binary", "{\"n\":1.5,\"s\":\"/A==\"}");
+        shell.ok("import widest lake/widest");
+        assertThat(shell.rows("scan widest")).containsExactly("1.50,/A==", "9000000000000000000.00,YQ==");
+    }
+
+    @Test
+    void aColumnOfDurationsKeepsToOneUnit() throws IOException {
+        copy("durations-ms.parquet", "trips/a");
+        shell.ok("import trips lake/trips");
+        shell.ok("compact trips");
+        copy("durations-ms.parquet", "trips/b");
+        shell.ok("import trips lake/trips");
+        shell.ok("import both lake/trips");
+        copy("durations-ns.parquet", "trips/c");
+        for (String table : List.of("trips", "both", "fresh")) {
+            shell.fails(ExitCode.INVALID, "import " + table + " lake/trips", "'took'", "nanoseconds", "milliseconds");
+        }
+        assertThat(shell.rows("scan trips")).containsExactly("90000", "90000");
+    }
+
+    /** These were written by pyarrow, with 90 seconds in the column {@code took}. */
+    private static void copy(String resource, String name) throws IOException {
+        Path file = folder.resolve("lake/" + name + ".parquet");
+        Files.createDirectories(file.getParent());
+        try (InputStream bytes = ImportedValuesTest.class.getResourceAsStream(resource)) {
+            Files.copy(bytes, file);
         }
     }
 
