@@ -1,6 +1,7 @@
 """One recorded HTTP call. It never retries, because a hidden retry would hide an unknown outcome."""
 
 import http.client
+import itertools
 import json
 import os
 import threading
@@ -35,12 +36,16 @@ _ROUTES = {
     "plan": ("POST", "/namespaces/default/tables/{table}{at}/plan"),
 }
 
+# The server plans in another dialect for each.
+_PLANNERS = ["Apache Iceberg 1.11.0", "PyIceberg 0.11.1", "Another client"]
+
 
 class Api:
     def __init__(self, recorder: Recorder, columns: list[str]) -> None:
         self._columns = columns
         self.recorder = recorder
         self._thread = threading.local()
+        self._planners = itertools.cycle(_PLANNERS)
 
     def call(self, kind: str, table: str, server: str, request: Json, note: Json, timeout: float) -> Call:
         method, route = _ROUTES[kind]
@@ -51,8 +56,7 @@ class Api:
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]
         if kind == "plan":
-            # Other clients get 500 from a server that is merely unavailable, and that would hide a bug.
-            headers["X-Client-Version"] = "Apache Iceberg 1.11.0"
+            headers["X-Client-Version"] = next(self._planners)
         body = None
         if kind == "upload":
             path += "?kind=" + request["kind"]

@@ -79,6 +79,11 @@ class IcebergErrorsTest {
                 assertThat(reply.body()).contains("\"code\":" + status);
                 assertThat(reply.headers().firstValue("Retry-After").isPresent())
                         .isEqualTo(status == 503);
+                HttpRequest plan = HttpRequest.newBuilder(commit, (_, _) -> true)
+                        .uri(URI.create(commit.uri() + "/plan"))
+                        .build();
+                assertThat(http.send(plan, HttpResponse.BodyHandlers.ofString()).statusCode())
+                        .isEqualTo(503);
             }
         }
     }

@@ -7,12 +7,14 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** An HTTP response. Its body is JSON, or empty. */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reply(int status, Map<String, String> headers, byte[] body) {
     static final Reply NO_CONTENT = new Reply(204, Map.of(), new byte[0]);
 
+    private static final Pattern PLANNING = Pattern.compile("/namespaces/[^/]+/tables/[^/]+/(plan|tasks)$");
     private static final Map<String, String> JSON = Map.of("Content-Type", "application/json");
 
     static Reply of(JsonNode body) {
@@ -40,12 +42,14 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
      * An error of the server around the catalog: it is starting, stopping or overloaded. The request may be a commit, and
      * this copy or an earlier one may have landed.
      */
-    public static Reply ofServerError(TidemarkException error, String method, Map<String, String> requestHeaders) {
+    public static Reply ofServerError(
+            TidemarkException error, String method, String path, Map<String, String> requestHeaders) {
         Reply reply = error(error);
         if (error.code() != ErrorCode.UNAVAILABLE) {
             return reply;
         }
-        return method.equals("POST") && !ClientKind.keepsFilesAfter503(requestHeaders)
+        boolean mayCommit = method.equals("POST") && !PLANNING.matcher(path).find();
+        return mayCommit && !ClientKind.keepsFilesAfter503(requestHeaders)
                 ? error(ErrorCode.INTERNAL.error(error.getMessage()))
                 : new Reply(reply.status, Map.of("Retry-After", "1"), reply.body);
     }

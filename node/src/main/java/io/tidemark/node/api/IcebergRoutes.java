@@ -30,7 +30,7 @@ public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLaten
         if (!path.startsWith(PREFIX + "/v1/")) {
             return ErrorStyle.API.reply(error, method, path, headers);
         }
-        Reply reply = Reply.ofServerError(error, method, headers);
+        Reply reply = Reply.ofServerError(error, method, path, headers);
         return new ErrorStyle.Reply(reply.status(), reply.headers(), reply.body());
     }
 
