@@ -56,19 +56,24 @@ public final class ParquetFiles {
 
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
-        return inspect(location, schema, fields -> binding, true);
+        return inspect(location, schema, fields -> binding, ValueCheck.Rigor.FULL);
     }
 
     /**
-     * Leaves it to reads to find text that is not UTF-8. This is for a file that is about to be read anyway, or that is
-     * part of its table whatever the verdict. The binding may depend on the file's fields.
+     * Leaves it to reads to find text that is not UTF-8. This is for a file that is about to be read anyway. The binding
+     * may depend on the file's fields.
      */
     public ParquetSource inspectTrustingText(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        return inspect(location, schema, bind, false);
+        return inspect(location, schema, bind, ValueCheck.Rigor.TRUSTING_TEXT);
+    }
+
+    /** For a file of a table that others own and read. Its INT96 times are cut to microseconds, as they do. */
+    public ParquetSource inspectFollowed(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+        return inspect(location, schema, bind, ValueCheck.Rigor.AS_ICEBERG_READS);
     }
 
     private ParquetSource inspect(
-            String location, Schema schema, Function<List<FileField>, Binding> bind, boolean readText) {
+            String location, Schema schema, Function<List<FileField>, Binding> bind, ValueCheck.Rigor rigor) {
         return asInput(location, () -> {
             Inspected unbound = inspectForeign(location, Binding.BY_NAME);
             Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
@@ -76,7 +81,7 @@ public final class ParquetFiles {
                     unbound.source().withBinding(binding), unbound.footer(), unbound.metadata(), unbound.stored());
             Projection projection =
                     new Projection(location, file.footer(), file.source().binding(), schema.columns());
-            ParquetSource source = checkValues(file, schema, projection, readText);
+            ParquetSource source = checkValues(file, schema, projection, rigor);
             List<String> extra = projection.unusedFields();
             if (!extra.isEmpty() && !binding.byFieldId()) {
                 throw new DamagedObjectException(
@@ -188,11 +193,11 @@ public final class ParquetFiles {
         return new Inspected(source, footer, metadata, new StoredFile(loaded, file.location(), file.etag()));
     }
 
-    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection, boolean readText) {
+    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection, ValueCheck.Rigor rigor) {
         ParquetSource source = file.source();
         Binding binding = source.binding();
         String ofValues =
-                new ValueCheck(file.stored(), file.footer(), file.metadata(), scheduler, readText).run(projection);
+                new ValueCheck(file.stored(), file.footer(), file.metadata(), scheduler, rigor).run(projection);
         List<FileField> fields = file.footer().schema().fields();
         return source.withBinding(binding.inspected(
                 Quirks.find(fields, schema.columns(), binding.byFieldId()).orElse(ofValues),

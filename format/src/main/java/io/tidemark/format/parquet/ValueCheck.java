@@ -36,6 +36,14 @@ import org.jspecify.annotations.Nullable;
  * most columns, and the others are read. Statistics never decide which rows a query reads.
  */
 final class ValueCheck {
+    enum Rigor {
+        /** Also reads the columns that are marked as UTF-8, which Spark and Arrow do not enforce. */
+        FULL,
+        TRUSTING_TEXT,
+        /** Trusts text, and lets INT96 times lose their nanoseconds. */
+        AS_ICEBERG_READS
+    }
+
     private static final Instant FIRST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
     private static final Instant LAST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
     private static final long FIRST_ORDINARY_DAY = LocalDate.of(1900, 1, 1).getLong(JulianFields.JULIAN_DAY);
@@ -52,16 +60,15 @@ final class ValueCheck {
     private final StoredFile file;
     private final FileMetaData metadata;
     private final Scheduler scheduler;
-    private final boolean readText;
+    private final Rigor rigor;
     private final Footer footer;
     private @Nullable String quirk;
 
-    /** @param readText whether to read columns that are marked as UTF-8, which Spark and Arrow do not enforce */
-    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, boolean readText) {
+    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Rigor rigor) {
         this.file = file;
         this.metadata = metadata;
         this.scheduler = scheduler;
-        this.readText = readText;
+        this.rigor = rigor;
         this.footer = footer;
     }
 
@@ -176,16 +183,22 @@ final class ValueCheck {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
             case BYTES -> type == Type.Primitive.STRING;
-            case TEXT -> readText && type == Type.Primitive.STRING;
+            case TEXT -> rigor == Rigor.FULL && type == Type.Primitive.STRING;
             default -> false;
         };
     }
 
     private Object convert(Leaf leaf, Type type, Conversion conversion, byte[] bytes, int start, int length) {
+        Kind kind = leaf.meaning().kind();
         try {
+            if (kind == Kind.INT96
+                    && type != Type.Primitive.LONG
+                    && rigor != Rigor.AS_ICEBERG_READS
+                    && LittleEndian.getLong(bytes, start) % 1000 != 0) {
+                throw new ArithmeticException("it is finer than a microsecond");
+            }
             return conversion.value(bytes, start, length);
         } catch (RuntimeException e) {
-            Kind kind = leaf.meaning().kind();
             throw refuse(
                     leaf,
                     "has a value that does not fit " + Types.name(type) + ": " + e.getMessage()

@@ -79,6 +79,15 @@ class ForeignTimesTest {
         assertReads("long", 1_000L, 1_001L, LocalTime.MAX.toNanoOfDay() + 1);
     }
 
+    @Test
+    void aFollowedTablesInt96IsCutToMicroseconds() throws IOException {
+        write("int96 v", int96("1969-12-31", 1_999));
+        Schema schema = schema("timestamptz");
+        ParquetSource file = fixture.files.inspectFollowed(NAME, schema, fields -> Binding.BY_NAME);
+        assertThat(fixture.files.open(file).rows(schema.columns()).next())
+                .containsExactly(List.of(Instant.parse("1969-12-31T00:00:00.000001Z")));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             org.apache.spark.version=3.5.0                                  | false | false

@@ -59,7 +59,8 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             return Duration.ofDays(days).plusNanos(nanos).toNanos();
         }
         // Spark lets this sum overflow when it writes the latest times, so overflowing again restores them.
-        return days * MICROS_PER_DAY + micros(nanos);
+        // Only a followed table's files get here with finer times, and its source's readers cut them too.
+        return days * MICROS_PER_DAY + nanos / THOUSAND;
     }
 
     private static long signed(long unsigned) {
