@@ -21,30 +21,36 @@ import io.tidemark.interop.source.Scrape;
 import io.tidemark.interop.source.SourceFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
@@ -54,6 +60,7 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -395,28 +402,476 @@ class FollowTest {
         source.updateProperties()
                 .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA)))
                 .commit();
-        Path path = Files.createDirectories(folder.resolve("lake/hive")).resolve("old.parquet");
-        var type = org.apache.parquet.schema.MessageTypeParser.parseMessageType(
-                "message m { optional binary code (STRING); required int32 id; }");
-        try (var writer = org.apache.parquet.hadoop.example.ExampleParquetWriter.builder(
-                        new org.apache.parquet.io.LocalOutputFile(path))
-                .withType(type)
-                .build()) {
-            writer.write(new org.apache.parquet.example.data.simple.SimpleGroup(type)
-                    .append("code", "c1")
-                    .append("id", 7));
-        }
-        source.newAppend()
-                .appendFile(DataFiles.builder(source.spec())
-                        .withPath(path.toString())
-                        .withPartitionPath("region=north")
-                        .withFileSizeInBytes(Files.size(path))
-                        .withRecordCount(1)
-                        .build())
-                .commit();
+        addMigrated(7, "region=north");
         follow();
         source.updateSchema().renameColumn("code", "postcode").commit();
         assertThat(lookUp("code", "c1", Read.latest())).containsExactly(List.of("7", "c1", "north"));
+    }
+
+    @Test
+    void aColumnThatTheNameMappingGainsIsReadFromOldFiles() throws IOException {
+        create(2);
+        source.updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        NameMappingParser.toJson(MappingUtil.create(SCHEMA.select("id", "region"))))
+                .commit();
+        addMigrated(7, "region=north");
+        follow();
+        long unmapped = current();
+        addMigrated(8, "region=north");
+        assertThat(lookUp("code", "c1", Read.latest())).isEmpty();
+        mapNames();
+        assertThat(lookUp("code", "c1", Read.latest()))
+                .containsExactlyInAnyOrder(List.of("7", "c1", "north"), List.of("8", "c1", "north"));
+        assertFails(
+                ErrorCode.EXPIRED,
+                "expired",
+                () -> cluster.scan(name, Read.latest().atSnapshot(unmapped)));
+    }
+
+    @Test
+    void aPartitionsValueBeatsTheFiles() throws IOException {
+        create(2);
+        mapNames();
+        addMigrated(1, "region=north");
+        addMigrated(2, "region=__HIVE_DEFAULT_PARTITION__");
+        for (String partition : List.of("region=south", "region=__HIVE_DEFAULT_PARTITION__")) {
+            source.newAppend()
+                    .appendFile(DataFiles.builder(source.spec())
+                            .copy(files.data(rows(3, 4, "old")))
+                            .withPartitionPath(partition)
+                            .build())
+                    .commit();
+        }
+        follow();
+        try (Rows rows = cluster.client.table(name).scan(Read.latest().columns("region"))) {
+            assertThat(rows.stream().map(row -> row[0])).containsExactlyInAnyOrder("north", null, "south", null);
+        }
+    }
+
+    @Test
+    void partitionsOfEveryTypeGiveTheirValues() {
+        Schema schema = new Schema(
+                optional(1, "a", Types.FloatType.get()),
+                optional(2, "b", Types.DoubleType.get()),
+                optional(3, "c", Types.DecimalType.of(12, 9)),
+                optional(4, "d", Types.DateType.get()),
+                optional(5, "e", Types.TimestampType.withZone()),
+                optional(6, "f", Types.BinaryType.get()),
+                optional(7, "g", Types.UUIDType.get()),
+                optional(8, "h", Types.BooleanType.get()),
+                optional(9, "i", Types.StringType.get()));
+        PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+        schema.columns().forEach(column -> spec.identity(column.name()));
+        source = lake.createTable(TableIdentifier.of("db", name), schema, spec.build());
+        Object[] row = {
+            0.1f,
+            Double.NaN,
+            new BigDecimal("0.000000001"),
+            LocalDate.of(12_000, 1, 1),
+            Instant.parse("1969-12-31T23:59:59.999999Z"),
+            new byte[] {0, -1},
+            new UUID(-1, 1),
+            false,
+            ""
+        };
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(row)))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (Rows rows = cluster.client.table(name).scan(Read.latest())) {
+            assertThat(rows.stream().findFirst().orElseThrow()).containsExactly(row);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMovedSourceIsReadInItsNewPlace(boolean commitsFirst) throws IOException {
+        create(2);
+        DataFile original = append(0, 10, "north");
+        Table old = source;
+        String followed = name;
+        publish(followed, 1, metadataText());
+        cluster.client.follow(followed, "folders", "db." + followed, null);
+        buildIndexes();
+
+        name = followed + "moved";
+        create(2);
+        DataFile copy = append(0, 10, "north");
+        name = followed;
+        String copied = String.valueOf(current());
+        if (commitsFirst) {
+            source.rewriteManifests().clusterBy(_ -> 1).commit();
+            source.newRowDelta()
+                    .addDeletes(files.positionDeletes(Map.of(copy, List.of(1))))
+                    .commit();
+        }
+        // A move keeps the table's id and its snapshots' ids.
+        publish(
+                followed,
+                2,
+                metadataText()
+                        .replace(source.uuid().toString(), old.uuid().toString())
+                        .replaceAll(
+                                "(?<=:)" + copied,
+                                String.valueOf(old.currentSnapshot().snapshotId())));
+        assertThat(rowsServed(Expressions.equal("code", "c1"))).hasSize(commitsFirst ? 2 : 3);
+        cluster.scan(name);
+        old.io().deleteFile(original.location());
+        check();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overwrite", "gap"})
+    void aNewFileOfAnOldPathAndSizeIsIndexedAgain(String how) throws IOException {
+        create(1);
+        mapNames();
+        DataFile first = addMigrated(1, "region=north");
+        follow();
+        catalog.setAwayForFollowers(true);
+        DataFile second = migrated(Path.of(first.location()), 2, "region=north");
+        if (how.equals("overwrite")) {
+            source.newOverwrite().deleteFile(first).addFile(second).commit();
+        } else {
+            source.newDelete().deleteFile(first).commit();
+            source.newAppend().appendFile(second).commit();
+            source.expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .cleanupLevel(org.apache.iceberg.ExpireSnapshots.CleanupLevel.NONE)
+                    .commit();
+        }
+        catalog.setAwayForFollowers(false);
+        assertThat(lookUp("id", 2, Read.latest())).hasSize(1);
+        assertThat(lookUp("id", 1, Read.latest())).isEmpty();
+    }
+
+    @Test
+    void aReusedPathExpiresTheSnapshotsOfItsOldFile() throws IOException {
+        create(2);
+        mapNames();
+        DataFile first = addMigrated(1, "region=north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        long old = current();
+        source.newDelete().deleteFile(first).commit();
+        source.newAppend()
+                .appendFile(migrated(Path.of(first.location()), 2, "region=north"))
+                .commit();
+        assertThat(cluster.scan(name)).hasSize(1);
+        buildIndexes();
+        assertFails(
+                ErrorCode.EXPIRED,
+                "expired",
+                () -> cluster.scan(name, Read.latest().atSnapshot(old)));
+    }
+
+    @Test
+    void repairTakesARestoredFileInAgainWithItsDeletes() throws Exception {
+        create(2);
+        DataFile large = files.data(IntStream.range(0, 20_000)
+                .mapToObj(id -> new Object[] {
+                    id,
+                    UUID.nameUUIDFromBytes(new byte[] {(byte) id, (byte) (id >> 8)})
+                            .toString(),
+                    "north"
+                })
+                .toList());
+        source.newAppend().appendFile(large).commit();
+        upsert(large, 1);
+        follow();
+        Path path = Path.of(large.location().replaceFirst("^file:(//)?", ""));
+        Files.move(Files.copy(path, path.resolveSibling("backup")), path, StandardCopyOption.REPLACE_EXISTING);
+        cluster.command("repair", name);
+        check();
+    }
+
+    @Test
+    void aTimeGivesTheSnapshotThatWasCurrentThen() {
+        create(2);
+        append(0, 1, "north");
+        follow();
+        long first = current();
+        source.manageSnapshots().createBranch("audit").commit();
+        source.newAppend()
+                .appendFile(files.data(rows(1, 2, "north")))
+                .toBranch("audit")
+                .commit();
+        long unpublished = source.snapshot("audit").snapshotId();
+        Instant audited = moment();
+        source.newAppend()
+                .appendFile(files.data(rows(2, 3, "north")))
+                .toBranch("audit")
+                .commit();
+        source.manageSnapshots().fastForwardBranch("main", "audit").commit();
+        long good = current();
+        assertThat(snapshotAt(audited)).isEqualTo(first);
+        checkAt(unpublished);
+
+        catalog.setAwayForFollowers(true);
+        Instant beforeMistake = moment();
+        append(3, 4, "north");
+        long mistake = current();
+        Instant duringMistake = moment();
+        source.manageSnapshots().rollbackTo(good).commit();
+        catalog.setAwayForFollowers(false);
+        assertThat(snapshotAt(beforeMistake)).isEqualTo(good);
+        assertThat(snapshotAt(duringMistake)).isEqualTo(mistake);
+        assertThat(snapshotAt(moment())).isEqualTo(good);
+        checkAt(mistake);
+
+        catalog.setAwayForFollowers(true);
+        append(4, 5, "north");
+        Instant inGap = moment();
+        expireHistory();
+        catalog.setAwayForFollowers(false);
+        assertFails(ErrorCode.EXPIRED, "cannot tell which snapshot", () -> snapshotAt(inGap));
+        assertThat(snapshotAt(beforeMistake)).isEqualTo(good);
+        assertThat(snapshotAt(moment())).isEqualTo(current());
+    }
+
+    @Test
+    void aPlanKeepsTheFilesThatIcebergJavaMisjudges() throws IOException {
+        Schema schema =
+                new Schema(optional(1, "parcel", Types.UUIDType.get()), optional(2, "balance", Types.DoubleType.get()));
+        source = lake.createTable(TableIdentifier.of("db", name), schema);
+        UUID low = new UUID(1, 1);
+        UUID high = new UUID(-1, 1);
+        DataFile file =
+                new SourceFiles(source).data(List.of(new Object[] {low, -0.0}, new Object[] {high, Double.NaN}));
+        var zero = Conversions.toByteBuffer(Types.DoubleType.get(), -0.0);
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .copy(file)
+                        .withMetrics(new Metrics(
+                                2L,
+                                null,
+                                Map.of(1, 2L, 2, 2L),
+                                Map.of(1, 0L, 2, 0L),
+                                Map.of(2, 1L),
+                                Map.of(1, Conversions.toByteBuffer(Types.UUIDType.get(), low), 2, zero),
+                                Map.of(1, Conversions.toByteBuffer(Types.UUIDType.get(), high), 2, zero)))
+                        .build())
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan =
+                    tidemark.loadTable(TableIdentifier.of("default", name)).newScan();
+            for (Expression filter : List.of(
+                    Expressions.equal("parcel", low),
+                    Expressions.in("parcel", low, high),
+                    Expressions.equal("balance", 0.0),
+                    Expressions.greaterThanOrEqual("balance", 0.0),
+                    Expressions.greaterThan("balance", 5.0))) {
+                assertThat(scan.filter(filter).planFiles()).as("%s", filter).hasSize(1);
+            }
+            assertThat(scan.filter(Expressions.equal("balance", 5.0)).planFiles())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aPlanStillPrunesByPartitionsOfUuids() throws IOException {
+        Schema schema = new Schema(optional(1, "parcel", Types.UUIDType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("parcel").build());
+        UUID wanted = new UUID(-1, 1);
+        for (UUID id : List.of(new UUID(1, 1), wanted)) {
+            source.newAppend()
+                    .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {id})))
+                    .commit();
+        }
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan =
+                    tidemark.loadTable(TableIdentifier.of("default", name)).newScan();
+            assertThat(scan.filter(Expressions.equal("parcel", wanted)).planFiles())
+                    .hasSize(1);
+            assertThatThrownBy(() ->
+                            scan.filter(Expressions.lessThan("parcel", wanted)).planFiles())
+                    .hasMessageContaining("signed number");
+        }
+    }
+
+    @Test
+    void aPlanPrunesByPartitionsOfBytes() throws IOException {
+        Schema schema = new Schema(optional(1, "tag", Types.BinaryType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("tag").build());
+        for (byte tag : new byte[] {1, -1}) {
+            source.newAppend()
+                    .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {new byte[] {tag}})))
+                    .commit();
+        }
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(tidemark.loadTable(TableIdentifier.of("default", name))
+                            .newScan()
+                            .filter(Expressions.equal("tag", java.nio.ByteBuffer.wrap(new byte[] {-1})))
+                            .planFiles())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void pyIcebergGetsNoNullInAPartitionAndNoValueThatItWouldLose() throws Exception {
+        create(2);
+        mapNames();
+        append(0, 10, null);
+        append(10, 20, "");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        assertThat(planForPyIceberg()).contains("\"partition\":[\"\"]").doesNotContain("[null]");
+        addMigrated(7, "region=");
+        assertThat(planForPyIceberg()).contains("would misread region=");
+    }
+
+    private String planForPyIceberg() throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
+                    .header("X-Client-Version", "PyIceberg 0.11.1")
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                    .build();
+            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        }
+    }
+
+    @Test
+    void anIndexIsBuiltAgainWithoutAnIncludedColumnThatBecameNested() {
+        create(2);
+        append(0, 10, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("id", "id").including("code", "region"))
+                .awaitReady();
+        Schema nested = new Schema(
+                SCHEMA.findField("id"),
+                optional(2, "code", Types.ListType.ofOptional(4, Types.StringType.get())),
+                SCHEMA.findField("region"));
+        lake.buildTable(TableIdentifier.of("db", name), nested)
+                .replaceTransaction()
+                .commitTransaction();
+        source.refresh();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {2, null, "south"})))
+                .commit();
+        assertThat(cluster.scan(name)).hasSize(1);
+        assertThat(index("id").awaitReady().include()).containsExactly("region");
+        assertThat(lookUp("id", 2, Read.latest())).hasSize(1);
+    }
+
+    @Test
+    void aNameThatHasMeantTwoColumnsNarrowsNoPlan() throws IOException {
+        create(2);
+        source.updateSchema().addColumn("cleaned", Types.StringType.get()).commit();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {1, "c1", "north", "C1"})))
+                .commit();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {2, "c2", "south", "C2"})))
+                .commit();
+        follow();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table held = tidemark.loadTable(TableIdentifier.of("default", name));
+            source.updateSchema()
+                    .renameColumn("code", "raw")
+                    .renameColumn("region", "area")
+                    .commit();
+            source.updateSchema().renameColumn("cleaned", "code").commit();
+            cluster.client
+                    .table(name)
+                    .createIndex(IndexDefinition.of("cleaned", "code"))
+                    .awaitReady();
+            assertThat(expected(IcebergGenerics.read(held).where(Expressions.equal("code", "c1"))))
+                    .hasSize(1);
+            assertThat(rowsServed(Expressions.equal("code", "C1"))).hasSize(1);
+            // Spark leaves a filter on a partition column to the plan.
+            assertThat(held.newScan()
+                            .filter(Expressions.equal("region", "south"))
+                            .planFiles())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void rowLineageIsLeftToTheClientsPlanOrRefused() throws IOException {
+        create(3);
+        append(0, 10, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(tidemark.loadTable(TableIdentifier.of("default", name))
+                            .newScan()
+                            .planFiles())
+                    .extracting(task -> task.file().fileSequenceNumber())
+                    .containsExactly(1L);
+        }
+        buildIndexes();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan = tidemark.loadTable(TableIdentifier.of("default", name))
+                    .newScan()
+                    .project(new Schema(org.apache.iceberg.MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER));
+            assertThatThrownBy(scan::planFiles).hasMessageContaining("warehouse=manifests");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPartitionFieldAndItsColumnMayBeDropped(int version) throws IOException {
+        create(version);
+        append(0, 10, "north");
+        follow();
+        source.updateSpec().removeField("region").commit();
+        append(10, 20, "south");
+        assertThat(rowsServed(Expressions.alwaysTrue())).hasSize(20);
+        if (version == 2) {
+            source.updateSchema().deleteColumn("region").commit();
+            source.newAppend()
+                    .appendFile(files.data(List.<Object[]>of(new Object[] {20, "c1"})))
+                    .commit();
+            assertThat(rowsServed(Expressions.alwaysTrue())).hasSize(21);
+            source.expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .cleanExpiredMetadata(true)
+                    .commit();
+            source.newAppend()
+                    .appendFile(files.data(List.<Object[]>of(new Object[] {21, "c1"})))
+                    .commit();
+            assertThat(cluster.scan(name)).hasSize(22);
+        }
+    }
+
+    @Test
+    void aTableThatTheCatalogRefusesLeavesItsClientToTheOthers() {
+        create(2);
+        catalog.forbidToFollowers(name);
+        long before = catalog.connectionsOfFollowers();
+        int tries = 10;
+        try (TidemarkClient hasty = TidemarkClient.builder(List.of(URI.create(cluster.url(1))))
+                .patience(Duration.ofMillis(200))
+                .build()) {
+            for (int i = 0; i < tries; i++) {
+                assertThatThrownBy(() -> hasty.follow(name, "rest", "db." + name, null))
+                        .isInstanceOf(TidemarkException.class);
+            }
+        }
+        assertThat(catalog.connectionsOfFollowers() - before).isLessThan(tries / 2);
+    }
+
+    @Test
+    void aHadoopTableIsReadWhileItsHintIsAway() throws IOException {
+        create(2);
+        append(0, 10, "north");
+        publish(name, 9, metadataText());
+        append(10, 20, "north");
+        publish(name, 10, metadataText());
+        Files.delete(folder.resolve("lake/hadoop/db/" + name + "/metadata/version-hint.text"));
+        cluster.client.follow(name, "folders", "db." + name, null);
+        assertThat(cluster.scan(name)).hasSize(20);
     }
 
     @Test
@@ -639,6 +1094,78 @@ class FollowTest {
         source = lake.createTable(
                 TableIdentifier.of("db", name), SCHEMA, BY_REGION, Map.of("format-version", String.valueOf(version)));
         files = new SourceFiles(source);
+    }
+
+    private void mapNames() {
+        source.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA)))
+                .commit();
+    }
+
+    private DataFile addMigrated(int id, String partition) throws IOException {
+        DataFile file = migrated(
+                Files.createDirectories(folder.resolve("lake/hive")).resolve(name + id + ".parquet"), id, partition);
+        source.newAppend().appendFile(file).commit();
+        return file;
+    }
+
+    /** One row with no field ids. That of the ids 1 and 2 has a region of its own. */
+    private DataFile migrated(Path path, int id, String partition) throws IOException {
+        var type = org.apache.parquet.schema.MessageTypeParser.parseMessageType(
+                "message m { optional binary code (STRING); required int32 id; "
+                        + (id <= 2 ? "optional binary region (STRING); }" : "}"));
+        Path written = path.resolveSibling(name + ".tmp");
+        try (var writer = org.apache.parquet.hadoop.example.ExampleParquetWriter.builder(
+                        new org.apache.parquet.io.LocalOutputFile(written))
+                .withType(type)
+                .build()) {
+            var row = new org.apache.parquet.example.data.simple.SimpleGroup(type)
+                    .append("code", "c1")
+                    .append("id", id);
+            writer.write(id <= 2 ? row.append("region", "old") : row);
+        }
+        Files.move(written, path, StandardCopyOption.REPLACE_EXISTING);
+        return DataFiles.builder(source.spec())
+                .withPath(path.toString())
+                .withPartitionPath(partition)
+                .withFileSizeInBytes(Files.size(path))
+                .withRecordCount(1)
+                .build();
+    }
+
+    private String metadataText() {
+        return TableMetadataParser.toJson(
+                ((HasTableOperations) source).operations().current());
+    }
+
+    /** As a commit to the Hadoop catalog, whose hint stays at the first. */
+    private static void publish(String table, int version, String text) throws IOException {
+        Path metadata = Files.createDirectories(folder.resolve("lake/hadoop/db/" + table + "/metadata"));
+        Files.move(
+                Files.writeString(metadata.resolve("next"), text), metadata.resolve("v" + version + ".metadata.json"));
+        if (!Files.exists(metadata.resolve("version-hint.text"))) {
+            Files.writeString(metadata.resolve("version-hint.text"), String.valueOf(version));
+        }
+    }
+
+    private List<List<String>> rowsServed(Expression filter) throws IOException {
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            return expected(IcebergGenerics.read(tidemark.loadTable(TableIdentifier.of("default", name)))
+                    .where(filter));
+        }
+    }
+
+    /** A time that no commit shares. */
+    private static Instant moment() {
+        long moment = System.currentTimeMillis() + 1;
+        await().until(() -> System.currentTimeMillis() > moment);
+        return Instant.ofEpochMilli(moment);
+    }
+
+    private long snapshotAt(Instant time) {
+        try (Rows rows = cluster.client.table(name).scan(Read.latest().atTime(time))) {
+            return rows.snapshotId().orElseThrow();
+        }
     }
 
     private void follow() {

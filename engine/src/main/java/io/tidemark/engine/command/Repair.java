@@ -20,6 +20,9 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
             if (!giveUp.isEmpty()) {
                 repair.giveUp(giveUp);
             }
+            if (!trust && leader.term().state().following() != null) {
+                leader.follower().retakeChangedFiles(timeout().dividedBy(2));
+            }
             repair.accept(trust, digest, leader.jobs()::whileFolded);
         } finally {
             leader.jobs().afterRepair();

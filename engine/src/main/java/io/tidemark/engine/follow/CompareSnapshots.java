@@ -113,7 +113,7 @@ public record CompareSnapshots(String layout, List<SourceSnapshot> snapshots)
                         .toList()
                 : read(step.come, node, source);
         List<SourceFile> gone = step.onlyAdds ? List.of() : read(step.gone, node, source);
-        List<SourceFile> added = Difference.minus(come, gone, SourceFile::key);
+        List<SourceFile> added = Difference.minus(come, gone, CompareSnapshots::identity);
         long oldest = added.stream()
                 .filter(SourceFile::holdsRows)
                 .mapToLong(file -> file.provenance().sequence())
@@ -127,8 +127,13 @@ public record CompareSnapshots(String layout, List<SourceSnapshot> snapshots)
                 .toList();
         return new Difference(
                 added,
-                Difference.minus(gone, come, SourceFile::key),
+                Difference.minus(gone, come, CompareSnapshots::identity),
                 Difference.minus(standing, added, SourceFile::key));
+    }
+
+    /** With no sequence numbers, a new file of an old path has the old key. */
+    private static List<Object> identity(SourceFile file) {
+        return List.of(file.key(), file.size(), file.rows());
     }
 
     /** A commit often replaces manifests that were read a moment ago, so they are kept. */

@@ -49,6 +49,7 @@ public final class Follower {
     private @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
     private volatile long caughtUpNanos;
+    private volatile boolean retakeWanted;
 
     public Follower(Term term, Closing closing) {
         this.term = term;
@@ -107,7 +108,9 @@ public final class Follower {
      */
     public void expireIfRemoved(String location) {
         // A reader may have seen the file in a record whose put this sequencer is still waiting for.
-        if (removalOf(location, term.confirmedState()).isEmpty()) {
+        if (term.confirmedState()
+                .retainedFiles()
+                .noneMatch(file -> file.source().location().equals(location))) {
             return;
         }
         SourceHead head = catchUp(PATIENCE);
@@ -116,12 +119,21 @@ public final class Follower {
         if (removal == DataFile.NOT_REMOVED || !new RemovedFile(term.node().store(), state, location).isGone(head)) {
             return;
         }
-        long oldest = Math.max(removal, afterLastExpired(state, head));
+        term.record(expiryBefore(Math.max(removal, afterLastExpired(state, head)), state));
+    }
+
+    static Cleaned expiryBefore(long oldest, TableState state) {
         List<Long> dead = state.files().byId().values().stream()
                 .filter(file -> file.removedAt() <= oldest)
                 .map(DataFile::id)
                 .toList();
-        term.record(new Cleaned(oldest, 0, dead, List.of()));
+        return new Cleaned(oldest, 0, dead, List.of());
+    }
+
+    /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
+    public void retakeChangedFiles(Duration patience) {
+        retakeWanted = true;
+        catchUp(patience);
     }
 
     /** The first instant from which the source still has every snapshot. Those after the look don't count. */
@@ -140,9 +152,18 @@ public final class Follower {
         return 0;
     }
 
+    /** A live file hides a removed one of its path, unless the path has passed to other bytes. */
     private static OptionalLong removalOf(String location, TableState state) {
-        return state.retainedFiles()
+        List<DataFile> files = state.retainedFiles()
                 .filter(file -> file.source().location().equals(location))
+                .toList();
+        return files.stream()
+                .filter(file -> file.removed()
+                        && files.stream()
+                                .noneMatch(live -> !live.removed()
+                                        && Objects.equals(
+                                                live.source().etag(),
+                                                file.source().etag())))
                 .mapToLong(DataFile::removedAt)
                 .max();
     }
@@ -216,10 +237,15 @@ public final class Follower {
         if (!head.schema().equals(term.state().schema())) {
             term.record(new SchemaFollowed(head.schema()));
         }
+        new NestedIncludes(term).leaveOut();
         if (mirror == null) {
             mirror = new Mirror(term, closing::letFinish);
         }
         mirror.reach(head);
+        if (retakeWanted) {
+            retakeWanted = false;
+            mirror.retakeChangedFiles(head);
+        }
     }
 
     private void report(@Nullable String problem) {

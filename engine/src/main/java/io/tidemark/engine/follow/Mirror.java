@@ -14,12 +14,14 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ final class Mirror {
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
 
+    private String layoutOfFooters = "";
     private @Nullable LiveFiles live;
 
     /** How many instants other jobs may take while one task finds deletes. */
@@ -61,52 +64,72 @@ final class Mirror {
 
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
     void reach(SourceHead head) {
+        SourceSnapshot position = position();
+        if (position == null) {
+            reconcile(head, Lineage.current(head));
+            return;
+        }
+        long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
+        List<Turn> pending = new ArrayList<>(new Lineage(head, position, sinceMillis).pending());
+        // What changed says nothing of files that have moved, or that are now read by other rules.
+        if (position.id() != SourceSnapshot.NO_ID && !(head.stillHas(position) && head.bindsAsAt(position))) {
+            head.find(position.id()).ifPresent(again -> pending.addFirst(new Turn(again, sinceMillis, false)));
+            resume(head, pending);
+        }
         int mostSteps = MOST_STEPS;
-        for (SourceSnapshot position = position();
-                position == null || position.id() != head.current().id();
-                position = position()) {
-            if (position == null) {
-                reconcile(head, head.current());
-                return;
-            }
-            List<SourceSnapshot> pending = Lineage.since(position, head);
-            if (pending.isEmpty()) {
-                resumeAt(head, Lineage.oldest(head));
-                continue;
-            }
-            List<SourceSnapshot> steps = pending.subList(0, Math.min(mostSteps, pending.size()));
+        while (!pending.isEmpty()) {
+            List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
+            int followed;
             try {
-                if (!advance(head, position, steps)) {
-                    mostSteps = Math.ceilDiv(steps.size(), 2);
-                    if (steps.size() == 1) {
-                        reconcile(head, steps.getFirst());
-                    }
-                }
+                followed = advance(head, steps);
             } catch (TidemarkException e) {
                 if (!liesInSource(e)) {
                     throw e;
                 }
+                followed = 0;
+            }
+            pending.subList(0, followed).clear();
+            if (followed == 0) {
                 mostSteps = Math.ceilDiv(steps.size(), 2);
                 if (steps.size() == 1) {
-                    resumeAt(head, steps.getFirst());
+                    resume(head, pending);
                 }
             }
         }
     }
 
-    /** The way here is gone, but this snapshot and later ones may still be asked for. */
-    private void resumeAt(SourceHead head, SourceSnapshot snapshot) {
-        if (snapshot.id() == head.current().id()) {
-            reconcile(head, snapshot);
-            return;
+    /** For a table that has reached the current snapshot. */
+    void retakeChangedFiles(SourceHead head) {
+        List<LiveFiles.Entry> changed =
+                new StaleFiles(term.node(), term.state()).unproven(List.copyOf(live().byLocation()));
+        if (!changed.isEmpty()) {
+            long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
+            reconcile(head, new Turn(head.current(), sinceMillis, false), changed);
+            expireEarlierSnapshots();
         }
-        passing.tryFirst(snapshot.id(), () -> reconcile(head, snapshot)).ifPresent(e -> {
+    }
+
+    /** Compares the table with the first of these snapshots that can be read, and takes it and those before off the list. */
+    private void resume(SourceHead head, List<Turn> pending) {
+        while (pending.size() > 1) {
+            Turn turn = pending.removeFirst();
+            Optional<TidemarkException> failure =
+                    passing.tryFirst(turn.snapshot().id(), () -> reconcile(head, turn));
+            if (failure.isEmpty()) {
+                return;
+            }
             LOG.info(
-                    "Table {} goes straight to its source's current snapshot. {}",
+                    "Table {} passes over snapshots of its source. {}",
                     term.state().name(),
-                    e.getMessage());
-            reconcile(head, head.current());
-        });
+                    failure.get().getMessage());
+            // Its descendants are likely to fail too, and each try reads all the manifests.
+            long passed = turn.snapshot().id();
+            while (pending.size() > 1 && pending.getFirst().snapshot().parentId() == passed) {
+                passed = pending.removeFirst().snapshot().id();
+            }
+            pending.set(0, pending.getFirst().withGap());
+        }
+        reconcile(head, pending.removeFirst());
     }
 
     /** Whether trying again at once would meet the same error. */
@@ -118,17 +141,37 @@ final class Mirror {
         return Objects.requireNonNull(term.state().following()).position();
     }
 
-    /** By what changed. Returns false if that is too much for one task, or may bring a row back. */
-    private boolean advance(SourceHead head, SourceSnapshot position, List<SourceSnapshot> steps) {
-        List<SourceSnapshot> snapshots =
-                Stream.concat(Stream.of(position), steps.stream()).toList();
+    /** By what changed. Returns how many it followed: none if that is too much for one task, or may bring a row back. */
+    private int advance(SourceHead head, List<Turn> steps) {
+        List<SourceSnapshot> snapshots = Stream.concat(
+                        Stream.of(Objects.requireNonNull(position())),
+                        steps.stream().map(Turn::snapshot))
+                .toList();
         List<Difference> differences = workers.run(new CompareSnapshots(head.layout(), snapshots), true)
                 .list();
-        return !differences.isEmpty() && follow(head, steps, differences, false);
+        for (int i = 0; i < differences.size(); i++) {
+            SourceSnapshot next = snapshots.get(i + 1);
+            // One of its files may have taken the path of another, and look the same in the manifests.
+            if (head.sequenceOf(next) == 0
+                    && next.parentId() == snapshots.get(i).id()
+                    && head.filesAddedBy(next) > differences.get(i).added().size()) {
+                return 0;
+            }
+        }
+        if (differences.isEmpty()) {
+            return 0;
+        }
+        inspect(head, differences.stream().flatMap(difference -> difference.added().stream()));
+        return follow(head, steps, differences, false) ? differences.size() : 0;
+    }
+
+    private void reconcile(SourceHead head, Turn turn) {
+        reconcile(head, turn, List.of());
     }
 
     /** By comparing all of a snapshot's files with the table's. It needs nothing of any earlier snapshot. */
-    private void reconcile(SourceHead head, SourceSnapshot snapshot) {
+    private void reconcile(SourceHead head, Turn turn, List<LiveFiles.Entry> changed) {
+        SourceSnapshot snapshot = turn.snapshot();
         term.node().metrics().counter(Follower.FULL_COMPARISONS).increment();
         List<SourceManifest> manifests = workers.run(new ListManifests(head.layout(), snapshot.listing()), true)
                 .list();
@@ -140,24 +183,55 @@ final class Mirror {
                 .sorted(Comparator.comparingLong(file -> file.provenance().sequence()))
                 .toList();
         List<LiveFiles.Entry> had = List.copyOf(live().byLocation());
-        List<SourceFile> removed = Difference.minus(had, LiveFiles.Entry::key, all, SourceFile::key).stream()
+        List<LiveFiles.Entry> kept = Difference.minus(
+                had, Difference.minus(had, LiveFiles.Entry::key, all, SourceFile::key), entry -> entry);
+        StaleFiles stale = new StaleFiles(term.node(), term.state());
+        kept = Difference.minus(kept, changed, entry -> entry);
+        kept = Difference.minus(kept, stale.overwritten(kept), entry -> entry);
+
+        SourceSnapshot position = position();
+        boolean otherRules = position != null && !head.bindsAsAt(position);
+        List<LiveFiles.Entry> doubted =
+                otherRules ? kept.stream().filter(stale::isBoundByNames).toList() : List.of();
+        inspect(
+                head,
+                Difference.minus(
+                        all, SourceFile::key, Difference.minus(kept, doubted, entry -> entry), LiveFiles.Entry::key)
+                        .stream());
+        List<LiveFiles.Entry> rebound = doubted.stream()
+                .filter(entry -> stale.isBoundOtherwise(entry, Objects.requireNonNull(footers.get(entry.key()))))
+                .toList();
+        kept = Difference.minus(kept, rebound, entry -> entry);
+
+        List<SourceFile> removed = Difference.minus(had, kept, entry -> entry).stream()
                 .map(entry -> new SourceFile(entry.location(), 0, 0, entry.provenance(), Map.of(), null))
                 .toList();
         Difference difference =
-                new Difference(Difference.minus(all, SourceFile::key, had, LiveFiles.Entry::key), removed, List.of());
-        follow(head, List.of(snapshot), List.of(difference), true);
+                new Difference(Difference.minus(all, SourceFile::key, kept, LiveFiles.Entry::key), removed, List.of());
+        follow(head, List.of(turn), List.of(difference), true);
+        boolean again = position != null && position.id() == snapshot.id();
+        if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
+            expireEarlierSnapshots();
+        }
     }
 
-    private boolean follow(
-            SourceHead head, List<SourceSnapshot> steps, List<Difference> differences, boolean complete) {
-        inspect(head, differences);
+    /** Their instants hold values that the source does not read, and an instant never changes. */
+    private void expireEarlierSnapshots() {
+        term.record(Follower.expiryBefore(term.state().snapshots().lastKey(), term.state()));
+    }
+
+    /** The footers of the added files have been read. */
+    private boolean follow(SourceHead head, List<Turn> steps, List<Difference> differences, boolean complete) {
         Round round = new Round(term.state(), live());
+        long previousId = position() instanceof SourceSnapshot position ? position.id() : SourceSnapshot.NO_ID;
         for (int i = 0; i < differences.size(); i++) {
+            Turn turn = steps.get(i);
             round.addStep(
-                    steps.get(i),
-                    head.becameCurrentMillis(steps.get(i)),
+                    turn.asRecordedAfter(previousId),
+                    turn.sinceMillis(),
                     differences.get(i),
                     file -> Objects.requireNonNull(footers.get(file.key())));
+            previousId = turn.snapshot().id();
         }
         List<DeleteSearch.Share> shares = new DeleteSearch(term, head.layout(), round).divide(complete, indexedDeletes);
         if (shares.isEmpty()) {
@@ -200,11 +274,14 @@ final class Mirror {
                         <= most;
     }
 
-    private void inspect(SourceHead head, List<Difference> differences) {
-        List<SourceFile> added = differences.stream()
-                .flatMap(difference -> difference.added().stream())
-                .filter(SourceFile::holdsRows)
-                .toList();
+    private void inspect(SourceHead head, Stream<SourceFile> listed) {
+        List<SourceFile> added = listed.filter(SourceFile::holdsRows).toList();
+        if (!head.layout().equals(layoutOfFooters)) {
+            footers.clear();
+            layoutOfFooters = head.layout();
+        }
+        // With no sequence number, a key may have passed to another file since the last try.
+        footers.keySet().removeIf(key -> key.provenance().sequence() == 0);
         footers.keySet().retainAll(added.stream().map(SourceFile::key).collect(Collectors.toSet()));
         List<SourceFile> unread =
                 added.stream().filter(file -> !footers.containsKey(file.key())).toList();

@@ -46,7 +46,7 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
                 .anyMatch(snapshot -> head.find(snapshot.id()).isPresent());
     }
 
-    private static boolean isOther(ParquetSource followed, ObjectInfo found) {
+    static boolean isOther(ParquetSource followed, ObjectInfo found) {
         return found.size() != followed.size()
                 || (followed.etag() != null && !followed.etag().equals(found.etag()));
     }

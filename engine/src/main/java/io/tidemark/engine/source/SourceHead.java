@@ -2,10 +2,14 @@ package io.tidemark.engine.source;
 
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.List;
 import java.util.Optional;
 
 /** A source's metadata, as one look at its catalog found it. */
 public interface SourceHead {
+    /** A snapshot became the current one, by its commit, a rollback or the publishing of a branch. */
+    record Logged(long snapshotId, long sinceMillis) {}
+
     String uuid();
 
     /** With no key, and with every column optional, since the source may make it so at any time. */
@@ -20,6 +24,26 @@ public interface SourceHead {
     /** Empty once the source has expired it. */
     Optional<SourceSnapshot> find(long snapshotId);
 
-    /** After a rollback, that is later than the snapshot's own time. */
-    long becameCurrentMillis(SourceSnapshot snapshot);
+    /** Oldest first, as far back as the source remembers. It ends with the current snapshot. */
+    List<Logged> log();
+
+    /** Whether the source still has a snapshot that was followed, in the same place. A move keeps its id. */
+    default boolean stillHas(SourceSnapshot followed) {
+        return find(followed.id()).isPresent();
+    }
+
+    /** Whether files get their values by the same rules as when that snapshot was followed. */
+    default boolean bindsAsAt(SourceSnapshot followed) {
+        return true;
+    }
+
+    /** Counts the commits to all branches. It is 0 where the source does not. */
+    default long sequenceOf(SourceSnapshot snapshot) {
+        return 0;
+    }
+
+    /** How many data files its writer says that it added. It is 0 where that says nothing. */
+    default long filesAddedBy(SourceSnapshot snapshot) {
+        return 0;
+    }
 }

@@ -59,8 +59,8 @@ class RemovedFileTest {
         }
 
         @Override
-        public long becameCurrentMillis(SourceSnapshot snapshot) {
-            return 0;
+        public List<Logged> log() {
+            return List.of(new Logged(2, 0));
         }
     }
 

@@ -13,13 +13,16 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Binds one of a source's files as Iceberg would: by field ids, or else by the name mapping, and then by its partition. */
+/** Binds one of a source's files as Iceberg would: by its partition, and then by field ids or else the name mapping. */
 record FileBinding(SourceFile file, SourceLayout layout) {
     Binding of(List<FileField> fields) {
         Map<Integer, String> names = new HashMap<>();
@@ -33,12 +36,34 @@ record FileBinding(SourceFile file, SourceLayout layout) {
             collectMapped(FileField.Shape.STRUCT, fields, layout.mapping(), names);
         }
         Map<Integer, String> constants = new TreeMap<>();
-        file.partitionValues().forEach((id, text) -> {
-            if (!names.containsKey(id)) {
+        boolean byNames = !hasIds;
+        for (int id : partitionColumns()) {
+            String text = file.partitionValues().get(id);
+            if (text == null) {
+                // A constant cannot be null, but a column that is bound to no field is.
+                byNames |= file.holdsRows() && names.remove(id) != null;
+            } else if (file.holdsRows() || !names.containsKey(id)) {
                 constants.put(id, constant(layout.everyColumn().findField(id), text));
             }
-        });
-        return new Binding(true, constants).withNames(hasIds ? null : FieldNames.of(names));
+        }
+        return new Binding(true, constants).withNames(byNames ? FieldNames.of(names) : null);
+    }
+
+    static Set<Integer> columnsHeld(List<FileField> fields, SourceLayout layout) {
+        Map<Integer, String> names = new HashMap<>();
+        if (!collectIds(fields, names)) {
+            collectMapped(FileField.Shape.STRUCT, fields, layout.mapping(), names);
+        }
+        return names.keySet();
+    }
+
+    private List<Integer> partitionColumns() {
+        int specId = Integer.parseInt(file.provenance().partition().split("/", 2)[0]);
+        return Objects.requireNonNull(layout.specs().get(specId)).fields().stream()
+                .filter(field ->
+                        field.transform().isIdentity() && layout.everyColumn().findField(field.sourceId()) != null)
+                .map(PartitionField::sourceId)
+                .toList();
     }
 
     private static boolean collectIds(List<FileField> fields, Map<Integer, String> names) {

@@ -1,19 +1,35 @@
 package io.tidemark.iceberg.follow;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 
-/** A source's metadata file in the engine's terms. */
-record IcebergHead(TableMetadata metadata, Schema schema) implements SourceHead {
-    IcebergHead(TableMetadata metadata) {
-        this(metadata, new Schema(SourceLayout.optionalColumns(metadata.schema()), List.of()));
+/**
+ * A source's metadata file in the engine's terms. A snapshot's listing also says where the table lay and by which rules
+ * its files were bound, in fields that Iceberg's parser and earlier releases ignore.
+ *
+ * @param place where the table's location leads
+ */
+record IcebergHead(TableMetadata metadata, Schema schema, String place, String rules) implements SourceHead {
+    private static final String PLACE = "tidemark-place";
+    private static final String RULES = "tidemark-rules";
+
+    IcebergHead(TableMetadata metadata, String place) {
+        this(
+                metadata,
+                new Schema(SourceLayout.optionalColumns(metadata.schema()), List.of()),
+                place,
+                SourceLayout.rules(metadata));
     }
 
     @Override
@@ -40,12 +56,46 @@ record IcebergHead(TableMetadata metadata, Schema schema) implements SourceHead 
     }
 
     @Override
-    public long becameCurrentMillis(SourceSnapshot snapshot) {
-        return metadata.snapshotLog().reversed().stream()
-                .filter(entry -> entry.snapshotId() == snapshot.id())
-                .mapToLong(HistoryEntry::timestampMillis)
-                .findFirst()
-                .orElse(snapshot.timeMillis());
+    public List<Logged> log() {
+        List<Logged> log = new ArrayList<>();
+        metadata.snapshotLog().forEach(entry -> log.add(new Logged(entry.snapshotId(), entry.timestampMillis())));
+        SourceSnapshot current = current();
+        if (log.isEmpty() || log.getLast().snapshotId() != current.id()) {
+            log.add(new Logged(current.id(), current.timeMillis()));
+        }
+        return log;
+    }
+
+    @Override
+    public boolean stillHas(SourceSnapshot followed) {
+        JsonNode then = listingOf(followed);
+        return find(followed.id())
+                .map(IcebergHead::listingOf)
+                .filter(now -> List.of("manifest-list", "manifests", PLACE).stream()
+                        .allMatch(field -> now.path(field).equals(then.path(field))))
+                .isPresent();
+    }
+
+    @Override
+    public boolean bindsAsAt(SourceSnapshot followed) {
+        return listingOf(followed).path(RULES).asText().equals(rules);
+    }
+
+    @Override
+    public long sequenceOf(SourceSnapshot snapshot) {
+        return listingOf(snapshot).path("sequence-number").asLong();
+    }
+
+    @Override
+    public long filesAddedBy(SourceSnapshot snapshot) {
+        return listingOf(snapshot)
+                .path("summary")
+                .path(SnapshotSummary.ADDED_FILES_PROP)
+                .asLong();
+    }
+
+    private static JsonNode listingOf(SourceSnapshot snapshot) {
+        return snapshot.listing().isEmpty() ? Json.object() : Json.parse(snapshot.listing());
     }
 
     private SourceSnapshot describe(org.apache.iceberg.Snapshot snapshot) {
@@ -54,6 +104,9 @@ record IcebergHead(TableMetadata metadata, Schema schema) implements SourceHead 
                 Objects.requireNonNullElse(snapshot.parentId(), SourceSnapshot.NO_ID),
                 snapshot.timestampMillis(),
                 Objects.requireNonNullElse(snapshot.operation(), "commit"),
-                SnapshotParser.toJson(snapshot, false));
+                ((ObjectNode) Json.parse(SnapshotParser.toJson(snapshot, false)))
+                        .put(PLACE, place)
+                        .put(RULES, rules)
+                        .toString());
     }
 }

@@ -81,8 +81,8 @@ record IcebergReader(SourceLayout layout, StoreFileIO io, ObjectStore store, Par
 
     @Override
     public ParquetSource inspect(SourceFile file, Schema schema) {
-        ParquetSource source = parquet.inspectTrustingText(
-                file.location(), schema, fields -> new FileBinding(file, layout).of(fields));
+        ParquetSource source =
+                parquet.inspectFollowed(file.location(), schema, fields -> new FileBinding(file, layout).of(fields));
         if (source.rows() != file.rows()) {
             throw ErrorCode.INVALID.error("Cannot use " + file.location() + ": it has " + source.rows()
                     + " rows, and its manifest says " + file.rows());

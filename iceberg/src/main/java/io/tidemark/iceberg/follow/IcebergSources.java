@@ -8,6 +8,7 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.StoreFileIO;
@@ -18,19 +19,26 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.ServiceFailureException;
+import org.apache.iceberg.exceptions.ServiceUnavailableException;
 
 /** A node's catalogs. Concurrent looks at one table share a request. */
 public final class IcebergSources implements Sources, AutoCloseable {
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
+    private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
 
     /** What a failed connection may repeat of its address. */
     private static final Pattern SECRETS = Pattern.compile("(?i)(?<=://)[^/@\\s]+(?=@)|(?<=password=)[^&;\\s]+");
@@ -41,6 +49,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private final String registration;
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
     private final Map<SourceName, SharedRuns<TableMetadata>> looks = new ConcurrentHashMap<>();
+    private final Map<String, Long> reconnectedNanos = new ConcurrentHashMap<>();
 
     /** @param properties of each catalog, by its name, as Spark takes them */
     public IcebergSources(
@@ -55,8 +64,20 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     @Override
     public SourceHead look(SourceName name) {
-        TableMetadata metadata = metadata(name);
-        return Json.read("metadata of " + name, () -> new IcebergHead(metadata));
+        return headOf(name, metadata(name));
+    }
+
+    public SourceHead headOf(SourceName name, TableMetadata metadata) {
+        return Json.read("metadata of " + name, () -> new IcebergHead(metadata, placeOf(metadata)));
+    }
+
+    /** A folder may move and leave a link behind. Only the table's files need to lie in an allowed place. */
+    private String placeOf(TableMetadata metadata) {
+        try {
+            return io.locate(metadata.location());
+        } catch (TidemarkException elsewhere) {
+            return metadata.location();
+        }
     }
 
     @Override
@@ -81,6 +102,12 @@ public final class IcebergSources implements Sources, AutoCloseable {
         }
     }
 
+    /** Gives the ids of the columns that one of the table's files has, from its fields. */
+    public static Function<List<FileField>, Set<Integer>> columnsHeld(TableMetadata metadata) {
+        SourceLayout layout = SourceLayout.parse(SourceLayout.describe(metadata));
+        return fields -> FileBinding.columnsHeld(fields, layout);
+    }
+
     public StoreFileIO io() {
         return io;
     }
@@ -93,6 +120,21 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     private StoreFileIO guarded(ObjectStore store) {
         return new StoreFileIO(store, path -> policy.check(IcebergPaths.toUri(path)));
+    }
+
+    /** The connection works, and the fault may be one table's. */
+    private static boolean isAnswer(RuntimeException e) {
+        return e instanceof ForbiddenException
+                || e instanceof BadRequestException
+                || e instanceof ServiceFailureException
+                || e instanceof ServiceUnavailableException;
+    }
+
+    /** Some catalogs give such an answer to an old token, so a new one is still tried now and then. */
+    private boolean mayReconnect(String catalog) {
+        long now = scheduler.nanoTime();
+        return reconnectedNanos.merge(catalog, now, (last, _) -> now - last < GAP_OF_RECONNECTS.toNanos() ? last : now)
+                == now;
     }
 
     private TableMetadata load(SourceCatalog catalog, SourceName name) {
@@ -119,7 +161,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     throw own;
                 }
             }
-            scheduler.start(catalog::close);
+            if (!loading.isDone()) {
+                scheduler.start(catalog::close);
+            } else if (!isAnswer(e) || mayReconnect(name.catalog())) {
+                scheduler.start(catalog::reconnect);
+            }
             String why = causes.stream()
                     .map(Throwable::getMessage)
                     .filter(Objects::nonNull)

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
@@ -36,7 +38,13 @@ final class SourceCatalog implements AutoCloseable {
     private static final Map<String, String> READ_ONLY =
             Map.of("jdbc.init-catalog-tables", "false", "jdbc.schema-version", "V0");
 
-    private record Client(Catalog catalog, AutoCloseable closer, Map<String, TableOperations> loaded) {}
+    /** @param use each load holds its read lock */
+    private record Client(
+            Catalog catalog, AutoCloseable closer, Map<String, TableOperations> loaded, ReadWriteLock use) {
+        Client(Catalog catalog, AutoCloseable closer) {
+            this(catalog, closer, new ConcurrentHashMap<>(), new ReentrantReadWriteLock());
+        }
+    }
 
     private final String name;
     private final Map<String, String> properties = new HashMap<>(DEFAULTS);
@@ -48,6 +56,8 @@ final class SourceCatalog implements AutoCloseable {
         this.io = io;
         properties.putAll(given);
         properties.putAll(READ_ONLY);
+        // Following needs the whole log of snapshots.
+        properties.remove("snapshot-loading-mode");
         properties.putAll(fileIo);
     }
 
@@ -55,11 +65,23 @@ final class SourceCatalog implements AutoCloseable {
     TableMetadata load(String table) {
         if (isOfType(CatalogUtil.ICEBERG_CATALOG_TYPE_HADOOP, CatalogUtil.ICEBERG_CATALOG_HADOOP)) {
             // Iceberg's client for these needs all of Hadoop, and its file systems would bypass the allowed places.
-            return io.currentMetadata(
+            return io.currentOfHadoopTable(
                     Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
                             + table.replace('.', '/'));
         }
         Client connected = connect();
+        connected.use.readLock().lock();
+        try {
+            TableMetadata metadata = load(connected, table);
+            // A client may leave older snapshots to a second request, whose failure belongs here.
+            var unused = metadata.snapshots();
+            return metadata;
+        } finally {
+            connected.use.readLock().unlock();
+        }
+    }
+
+    private TableMetadata load(Client connected, String table) {
         if (connected.loaded.remove(table) instanceof TableOperations known) {
             TableMetadata refreshed = known.refresh();
             connected.loaded.put(table, known);
@@ -79,7 +101,19 @@ final class SourceCatalog implements AutoCloseable {
         return operations.current();
     }
 
-    /** The next load connects again. */
+    /** The next load connects again. It waits for the loads of other tables to end. */
+    void reconnect() {
+        if (client.getAndSet(null) instanceof Client old) {
+            old.use.writeLock().lock();
+            try {
+                close(old);
+            } finally {
+                old.use.writeLock().unlock();
+            }
+        }
+    }
+
+    /** As {@link #reconnect}, but it cuts off the loads that are under way. */
     @Override
     public void close() {
         close(client.getAndSet(null));
@@ -115,8 +149,7 @@ final class SourceCatalog implements AutoCloseable {
                         .withHeaders(RESTUtil.configHeaders(config))
                         .build(),
                 (_, _) -> io);
-        Client made = new Client(
-                catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog, new ConcurrentHashMap<>());
+        Client made = new Client(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog);
         try {
             catalog.initialize(name, properties);
             return made;
@@ -129,10 +162,7 @@ final class SourceCatalog implements AutoCloseable {
     private Client byClassName() {
         try {
             Catalog catalog = CatalogUtil.buildIcebergCatalog(name, properties, null);
-            return new Client(
-                    catalog,
-                    catalog instanceof AutoCloseable closeable ? closeable : () -> {},
-                    new ConcurrentHashMap<>());
+            return new Client(catalog, catalog instanceof AutoCloseable closeable ? closeable : () -> {});
         } catch (IllegalArgumentException | UnsupportedOperationException | LinkageError e) {
             throw ErrorCode.INVALID.error(
                     "Cannot load the client of catalog '" + name

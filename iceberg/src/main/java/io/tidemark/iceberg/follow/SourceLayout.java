@@ -7,12 +7,16 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -20,6 +24,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +38,44 @@ record SourceLayout(
         org.apache.iceberg.Schema everyColumn,
         Map<Integer, PartitionSpec> specs,
         @Nullable MappedFields mapping) {
+    /** Changes with all that gives a file other values, or another partition, while its manifest stays the same. */
+    static String rules(TableMetadata metadata) {
+        List<Integer> forgotten = partitionSources(metadata)
+                .filter(id -> schemasOf(metadata).allMatch(schema -> schema.findField(id) == null))
+                .toList();
+        String rules = forgotten + metadata.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "");
+        return UUID.nameUUIDFromBytes(rules.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+
+    private static Stream<Integer> partitionSources(TableMetadata metadata) {
+        return metadata.specs().stream()
+                .flatMap(spec -> spec.fields().stream())
+                .map(PartitionField::sourceId)
+                .distinct()
+                .sorted();
+    }
+
+    /** Newest first. */
+    private static Stream<org.apache.iceberg.Schema> schemasOf(TableMetadata metadata) {
+        return Stream.concat(Stream.of(metadata.schema()), metadata.schemas().reversed().stream());
+    }
+
     static String describe(TableMetadata metadata) {
         Map<Integer, NestedField> latest = new TreeMap<>();
-        Stream.concat(Stream.of(metadata.schema()), metadata.schemas().reversed().stream())
+        schemasOf(metadata)
                 .flatMap(schema -> schema.columns().stream())
                 .forEach(field -> latest.putIfAbsent(
                         field.fieldId(), NestedField.optional(field.fieldId(), "#" + field.fieldId(), field.type())));
+        // A nested field that was dropped is in none of those, and old files may be partitioned by it.
+        Set<Integer> present = TypeUtil.indexById(
+                        org.apache.iceberg.types.Types.StructType.of(List.copyOf(latest.values())))
+                .keySet();
+        partitionSources(metadata)
+                .filter(id -> !present.contains(id))
+                .forEach(id -> schemasOf(metadata)
+                        .flatMap(schema -> Stream.ofNullable(schema.findType(id)))
+                        .findFirst()
+                        .ifPresent(type -> latest.put(id, NestedField.optional(id, "#" + id, type))));
         ObjectNode layout = Json.object()
                 .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
                 .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
@@ -56,8 +93,7 @@ record SourceLayout(
                     schema,
                     layout.path("specs")
                             .valueStream()
-                            .map(spec -> PartitionSpecParser.fromJson(Json.parse(spec.asText()))
-                                    .bind(schema))
+                            .map(spec -> PartitionSpecParser.fromJson(schema, spec.asText()))
                             .collect(Collectors.toMap(PartitionSpec::specId, Function.identity())),
                     layout.hasNonNull("mapping")
                             ? NameMappingParser.fromJson(layout.path("mapping").asText())

@@ -1,12 +1,16 @@
 package io.tidemark.iceberg.metadata;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -17,6 +21,8 @@ import org.apache.iceberg.io.OutputFile;
 
 /** Lets iceberg-core read metadata through a store. Every path passes a guard, because metadata can name anything. */
 public final class StoreFileIO implements FileIO {
+    private static final Pattern NUMBERED = Pattern.compile("/metadata/v([0-9]{1,9})(\\.gz)?\\.metadata\\.json$");
+
     private final transient ObjectStore store;
     private final transient UnaryOperator<String> guard;
 
@@ -42,22 +48,60 @@ public final class StoreFileIO implements FileIO {
         if (path.contains(".metadata.json")) {
             return TableMetadataParser.read(this, path);
         }
-        String folder = path.replaceFirst("/?$", "/metadata/");
+        String folder = metadataFolder(path);
+        return newest(
+                folder,
+                hinted(folder)
+                        .orElseThrow(
+                                () -> ErrorCode.INVALID.error(
+                                        "Cannot tell the current snapshot of " + path
+                                                + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.")));
+    }
+
+    /** Each commit to such a table takes the hint away for a moment, and its writer may die then. */
+    public TableMetadata currentOfHadoopTable(String path) {
+        String folder = metadataFolder(path);
+        return newest(
+                folder,
+                hinted(folder)
+                        .or(() -> highestListed(folder))
+                        .orElseThrow(() -> ErrorCode.INVALID.error("Cannot find a table at " + path
+                                + ": it has no metadata/version-hint.text, and no numbered metadata file")));
+    }
+
+    private static String metadataFolder(String path) {
+        return path.replaceFirst("/?$", "/metadata/");
+    }
+
+    private Optional<Integer> hinted(String folder) {
         String hint = locate(folder + "version-hint.text");
-        if (store.stat(hint).isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot tell the current snapshot of " + path
-                    + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.");
+        try {
+            return store.stat(hint)
+                    .map(_ -> Integer.valueOf(new String(store.get(hint), StandardCharsets.UTF_8).strip()));
+        } catch (MissingObjectException justTaken) {
+            return Optional.empty();
         }
-        int version = Integer.parseInt(new String(store.get(hint), StandardCharsets.UTF_8).strip());
-        // The hint is written after the commit, and may lag.
+    }
+
+    private Optional<Integer> highestListed(String folder) {
+        return store.list(Locations.asFolder(locate(folder)), Integer.MAX_VALUE).stream()
+                .map(object -> NUMBERED.matcher(object.location()))
+                .filter(Matcher::find)
+                .map(name -> Integer.valueOf(name.group(1)))
+                .max(Integer::compare);
+    }
+
+    /** The hint is written after the commit, and may lag. */
+    private TableMetadata newest(String folder, int atLeast) {
+        int version = atLeast;
         while (numbered(folder, version + 1).isPresent()) {
             version++;
         }
         return TableMetadataParser.read(
                 this,
                 numbered(folder, version)
-                        .orElseThrow(() ->
-                                ErrorCode.INVALID.error("Cannot find the metadata file that " + hint + " names")));
+                        .orElseThrow(() -> ErrorCode.INVALID.error(
+                                "Cannot find the metadata file that " + folder + "version-hint.text names")));
     }
 
     private Optional<String> numbered(String folder, int version) {

@@ -10,14 +10,12 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
-import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.NestedField;
@@ -97,27 +95,35 @@ public enum Dialect {
     }
 
     private static void checkPathValueForPython(Column column, String text, ParquetSource file, PlanRequest request) {
-        boolean selected = request.selects(column);
-        if (!selected && !request.filtersOn(column)) {
-            return;
-        }
-        boolean lost = lostInPython(IcebergSchemas.toInternal(Values.parse(column.type(), text)));
-        if (lost || !selected) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot plan for PyIceberg 0.11: it would misread " + column.name() + "=" + text
-                            + ", which is only in the path of " + file.location() + ". "
-                            + (lost
-                                    ? "Leave that column out, or use another client."
-                                    : "Add " + column.name() + " to selected_fields, since the filter uses it."));
+        Object value = IcebergSchemas.toInternal(Values.parse(column.type(), text));
+        if (PYICEBERG_0_11.misreadsIfOnlyInPath(column.name(), value, request)) {
+            throw misreadPath(column.name(), value, text, file.location());
         }
     }
 
+    /** Whether the client would get wrong rows from a file that has this value in its partition and lacks the column. */
+    boolean misreadsIfOnlyInPath(String column, Object value, PlanRequest request) {
+        return this == PYICEBERG_0_11 && (request.selects(column) ? lostInPython(value) : request.filtersOn(column));
+    }
+
+    static RuntimeException misreadPath(String column, Object value, String text, String location) {
+        return ErrorCode.INVALID.error("Cannot plan for PyIceberg 0.11: it would misread " + column + "=" + text
+                + ", which is only in the path of " + location + ". "
+                + (lostInPython(value)
+                        ? "Leave that column out, or use another client."
+                        : "Add " + column + " to selected_fields, since the filter uses it."));
+    }
+
     JsonNode toJson(org.apache.iceberg.ContentFile<?> file, PartitionSpec spec) {
-        JsonNode json = Json.parse(ContentFileParser.toJson(file, spec));
+        JsonNode json = PlannedPartition.fileWithIt(file, spec);
         for (int i = 0; this == PYICEBERG_0_11 && i < spec.fields().size(); i++) {
-            Object value = file.partition().get(i, Object.class);
-            if (value instanceof Integer || value instanceof Long) {
-                ((ArrayNode) json.get("partition")).set(i, ((Number) value).longValue());
+            ArrayNode values = (ArrayNode) json.get("partition");
+            if (values.get(i).isNull()) {
+                // It refuses null, and takes empty text for that.
+                values.set(i, "");
+            } else if (file.partition().get(i, Object.class) instanceof Number number
+                    && (number instanceof Integer || number instanceof Long)) {
+                values.set(i, number.longValue());
             }
         }
         return json;

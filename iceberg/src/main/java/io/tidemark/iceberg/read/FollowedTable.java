@@ -12,6 +12,8 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,22 +24,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableScan;
-import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.expressions.Or;
-import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ public final class FollowedTable {
     private static final int FILES_PER_PAGE = 20_000;
 
     private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
+
+    /** Marks a request that named no snapshot, whose client may have loaded the table at any time. */
+    private static final String ANY_SCHEMA = "any-schema";
 
     /** @param copied it is one of the files of matching rows, which another request would not find again */
     private record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
@@ -105,6 +110,7 @@ public final class FollowedTable {
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
+        refuseLineage(request);
         ObjectNode reply = Json.object()
                 .put("status", "completed")
                 .put("plan-id", planning.context().scheduler().uniqueName());
@@ -114,10 +120,37 @@ public final class FollowedTable {
             if (metadata.currentSnapshot() == null) {
                 return reply;
             }
-            pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId());
+            pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId()).put(ANY_SCHEMA, true);
         }
         return reply.setAll(
                 share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), planning));
+    }
+
+    /** Readers take this column from a file's sequence number, for which a plan has no place. */
+    private void refuseLineage(JsonNode request) {
+        String column = MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER.name();
+        if (hasRowLineage()
+                && Stream.concat(
+                                request.path("select").valueStream(),
+                                request.path("filter").findValues("term").stream())
+                        .anyMatch(name -> name.asText().equalsIgnoreCase(column))) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot plan a scan of " + column + " on the server: the client would read it as"
+                            + " null. Read it through a catalog with warehouse=manifests, or from the source.");
+        }
+    }
+
+    /** Whether a Java client's own plan would have the table's row lineage, and lack nothing that ours has. */
+    public boolean isBetterPlannedBy(Dialect dialect) {
+        return dialect == Dialect.JAVA
+                && hasRowLineage()
+                && state.indexes().values().stream().noneMatch(Index::maintained)
+                && TypeUtil.indexById(metadata.schema().asStruct()).values().stream()
+                        .noneMatch(field -> SourceFilter.isMisjudged(field.type()));
+    }
+
+    private boolean hasRowLineage() {
+        return metadata.formatVersion() >= 3;
     }
 
     public ObjectNode fetch(JsonNode request, Planning planning) {
@@ -144,6 +177,11 @@ public final class FollowedTable {
         if (tasks.size() <= most
                 || shares > Integer.MAX_VALUE
                 || tasks.getFirst().copied()) {
+            new MisreadPartitions(planning, sources, metadata, new PlanRequest(token))
+                    .refuse(tasks.stream()
+                            .filter(task -> !task.copied())
+                            .map(Planned::file)
+                            .toList());
             return page(tasks, token, dialect);
         }
         int parts = Math.min(most, tasks.size() / most + 2);
@@ -208,19 +246,24 @@ public final class FollowedTable {
                 Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
-        IndexedSnapshot indexed = IndexedSnapshot.of(
-                        planning,
-                        sources,
-                        server,
-                        state,
-                        new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter))
-                .orElse(null);
-        Predicate<Planned> mayMatch =
-                task -> inShare.test(task.file().location()) && (indexed == null || indexed.mayMatch(task.file()));
+        SourceFilter meant = new SourceFilter(
+                metadata, schemasOfClient(request, snapshotId), scan.schema(), caseSensitive, planning.dialect());
+        Expression certain = meant.certain(filter);
+        IndexedSnapshot indexed = isBoundAsNow()
+                ? IndexedSnapshot.of(
+                                planning,
+                                sources,
+                                server,
+                                state,
+                                new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter, certain))
+                        .orElse(null)
+                : null;
+        Predicate<DataFile> inPartition = meant.ofPartitions(certain);
+        Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
+                && inPartition.test(task.file())
+                && (indexed == null || indexed.mayMatch(task.file()));
         List<Planned> tasks = Json.read(
-                "plan request",
-                () -> ofSource(
-                        planning.context(), request, scan, forPruning(filter, scan.schema(), caseSensitive), mayMatch));
+                "plan request", () -> ofSource(planning.context(), request, scan, meant.forPruning(certain), mayMatch));
         if (indexed != null) {
             List<DataFile> files = tasks.stream().map(Planned::file).toList();
             indexed.keepOnly(files);
@@ -233,6 +276,24 @@ public final class FollowedTable {
             indexed.dropDeadMatches();
         }
         return tasks.stream().filter(mayMatch).toList();
+    }
+
+    /** After a change of the name mapping, the indexes hold other values until the table has caught up. */
+    private boolean isBoundAsNow() {
+        Following following = Objects.requireNonNull(state.following());
+        try {
+            return following.position() instanceof SourceSnapshot position
+                    && (position.id() == SourceSnapshot.NO_ID
+                            || sources.headOf(following.source(), metadata).bindsAsAt(position));
+        } catch (TidemarkException cannotBeFollowed) {
+            return false;
+        }
+    }
+
+    private List<org.apache.iceberg.Schema> schemasOfClient(JsonNode request, long snapshotId) {
+        return request.path(ANY_SCHEMA).asBoolean()
+                ? metadata.schemas()
+                : IndexedSnapshot.schemasSince(metadata, snapshotId);
     }
 
     private List<Planned> ofSource(
@@ -271,19 +332,6 @@ public final class FollowedTable {
         TableScan scan =
                 new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
         return itsOwnSchema ? scan.useSnapshot(snapshotId) : scan;
-    }
-
-    private static Expression forPruning(Expression filter, org.apache.iceberg.Schema schema, boolean caseSensitive) {
-        return switch (filter) {
-            case And and ->
-                Expressions.and(
-                        forPruning(and.left(), schema, caseSensitive), forPruning(and.right(), schema, caseSensitive));
-            case Or or ->
-                Expressions.or(
-                        forPruning(or.left(), schema, caseSensitive), forPruning(or.right(), schema, caseSensitive));
-            case UnboundPredicate<?> predicate -> ColumnFilter.trusted(predicate, schema, caseSensitive);
-            default -> filter;
-        };
     }
 
     private static JsonNode filterOf(JsonNode request) {

@@ -36,8 +36,16 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** What the indexes of a followed table say of one filter at one of the source's snapshots. */
 final class IndexedSnapshot {
-    /** @param names the schema in which the filter is meant */
-    record Query(JsonNode request, long snapshotId, org.apache.iceberg.Schema names, Expression filter) {}
+    /**
+     * @param names the schema in which {@code certain} is meant
+     * @param certain the part of the filter that has only one meaning
+     */
+    record Query(
+            JsonNode request,
+            long snapshotId,
+            org.apache.iceberg.Schema names,
+            Expression filter,
+            Expression certain) {}
 
     private final Planning planning;
     private final IcebergSources sources;
@@ -80,7 +88,7 @@ final class IndexedSnapshot {
                     new IcebergView(indexedAs(query.names(), now), Map.of()),
                     now.snapshots());
             IndexedSnapshot indexed = new IndexedSnapshot(planning, sources, table, at, query);
-            return Optional.ofNullable(indexed.selector().select(query.filter(), null))
+            return Optional.ofNullable(indexed.selector().select(query.certain(), null))
                     .map(indexed::narrowTo);
         } catch (TidemarkException unusable) {
             return Optional.empty();
@@ -88,7 +96,12 @@ final class IndexedSnapshot {
     }
 
     boolean mayMatch(DataFile file) {
-        return locations.contains(locationOf(file));
+        return locations.contains(locationOf(file)) || isUnknown(file);
+    }
+
+    /** The indexes say nothing of such a file, as when the source has moved. */
+    private boolean isUnknown(DataFile file) {
+        return file.recordCount() != 0 && !mirrored.contains(locationOf(file));
     }
 
     /** Takes in the source's own plan. A value that was too common to count may be rare in the files that are left. */
@@ -102,7 +115,7 @@ final class IndexedSnapshot {
         narrowTo(selection.and(left));
         try {
             if (again) {
-                narrowTo(Objects.requireNonNull(selector().select(query.filter(), left)));
+                narrowTo(Objects.requireNonNull(selector().select(query.certain(), left)));
             }
         } catch (TidemarkException unusable) {
             // The plan is right as it is.
@@ -123,6 +136,7 @@ final class IndexedSnapshot {
     Optional<List<DataFile>> copyRows(TableMetadata metadata, List<DataFile> planned) {
         RowFiles rowFiles = planning.rowFiles();
         if (rowFiles == null
+                || planned.stream().anyMatch(this::isUnknown)
                 || isLocal(metadata.location())
                         != isLocal(pathOf(table.state().paths().plans()))) {
             return Optional.empty();
@@ -133,7 +147,7 @@ final class IndexedSnapshot {
         return NeededColumns.of(
                         query.request(),
                         query.filter(),
-                        schemasSinceSnapshot(metadata),
+                        schemasSince(metadata, query.snapshotId()),
                         table.state().schema())
                 .flatMap(columns -> rowFiles.write(
                         new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
@@ -166,9 +180,8 @@ final class IndexedSnapshot {
     }
 
     /** A request does not say when its client loaded the table. */
-    private List<org.apache.iceberg.Schema> schemasSinceSnapshot(TableMetadata metadata) {
-        int first =
-                Objects.requireNonNullElse(metadata.snapshot(query.snapshotId()).schemaId(), 0);
+    static List<org.apache.iceberg.Schema> schemasSince(TableMetadata metadata, long snapshotId) {
+        int first = Objects.requireNonNullElse(metadata.snapshot(snapshotId).schemaId(), 0);
         return metadata.schemas().stream()
                 .filter(schema -> schema.schemaId() >= first || schema.schemaId() == metadata.currentSchemaId())
                 .toList();

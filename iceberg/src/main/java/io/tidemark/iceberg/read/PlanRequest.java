@@ -9,25 +9,30 @@ import java.util.stream.Stream;
 
 /** Which columns a request for a plan uses. */
 record PlanRequest(JsonNode json) {
-    boolean selects(Column column) {
+    boolean selects(String column) {
         return !json.hasNonNull("select")
                 || json.get("select")
                         .valueStream()
                         .map(JsonNode::asText)
-                        .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(column.name()));
+                        .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(column));
     }
 
     boolean filtersOn(Column column) {
+        return filtersOn(column.name());
+    }
+
+    boolean filtersOn(String column) {
         return operationsOn(column).findAny().isPresent();
     }
 
     boolean hasRangeOn(Column column) {
-        return operationsOn(column).anyMatch(operation -> operation.startsWith("lt") || operation.startsWith("gt"));
+        return operationsOn(column.name())
+                .anyMatch(operation -> operation.startsWith("lt") || operation.startsWith("gt"));
     }
 
-    private Stream<String> operationsOn(Column column) {
+    private Stream<String> operationsOn(String column) {
         return json.path("filter").findParents("term").stream()
-                .filter(predicate -> predicate.get("term").asText().equalsIgnoreCase(column.name()))
+                .filter(predicate -> predicate.get("term").asText().equalsIgnoreCase(column))
                 .map(predicate -> predicate.path("type").asText());
     }
 

@@ -303,7 +303,8 @@ public final class IcebergCatalog {
     private Reply load(String table, Call call, Occasion occasion) {
         Optional<FollowedTable> followed = followed(table);
         if (followed.isPresent()) {
-            return loaded(followed.get().metadata(), followed.get().metadataLocation(), call.client);
+            ClientKind client = followed.get().isBetterPlannedBy(call.dialect) ? ClientKind.MANIFESTS : call.client;
+            return loaded(followed.get().metadata(), followed.get().metadataLocation(), client);
         }
         if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);

@@ -51,6 +51,8 @@ public final class RestCatalogServer implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer http;
     private final AtomicLong requestsOfFollowers = new AtomicLong();
+    private final AtomicLong connectionsOfFollowers = new AtomicLong();
+    private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
 
     /** The catalog's own files go into the folder, and the tables' data and manifests into the warehouse. */
@@ -101,6 +103,14 @@ public final class RestCatalogServer implements AutoCloseable {
         awayForFollowers = away;
     }
 
+    public void forbidToFollowers(String table) {
+        forbiddenEnding = "/" + table;
+    }
+
+    public long connectionsOfFollowers() {
+        return connectionsOfFollowers.get();
+    }
+
     public long requestsOfFollowers() {
         return requestsOfFollowers.get();
     }
@@ -116,6 +126,14 @@ public final class RestCatalogServer implements AutoCloseable {
         try (exchange) {
             if (exchange.getRequestHeaders().containsKey("X-Follower")) {
                 requestsOfFollowers.incrementAndGet();
+                String path = exchange.getRequestURI().getPath();
+                if (path.endsWith("/config")) {
+                    connectionsOfFollowers.incrementAndGet();
+                }
+                if (path.endsWith(forbiddenEnding)) {
+                    fail(exchange, 403, new IllegalStateException("The grant is revoked"));
+                    return;
+                }
                 if (awayForFollowers) {
                     fail(exchange, 503, new IllegalStateException("The catalog is away"));
                     return;

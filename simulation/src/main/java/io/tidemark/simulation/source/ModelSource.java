@@ -153,7 +153,17 @@ public final class ModelSource {
         if (away) {
             throw ErrorCode.UNAVAILABLE.error("The catalog is away");
         }
-        return new Head(schema, current().snapshot, Map.copyOf(retained));
+        // As in Iceberg, the log begins after the last snapshot that has expired.
+        List<SourceHead.Logged> log = new ArrayList<>();
+        for (int turn = 0; turn < everCurrent.size(); turn++) {
+            long id = everCurrent.get(turn).snapshot.id();
+            if (retained.containsKey(id) || turn == everCurrent.size() - 1) {
+                log.add(new SourceHead.Logged(id, turn));
+            } else {
+                log.clear();
+            }
+        }
+        return new Head(schema, current().snapshot, Map.copyOf(retained), log);
     }
 
     private String unlessDeleted(String location) {
@@ -163,7 +173,8 @@ public final class ModelSource {
         return location;
     }
 
-    private record Head(Schema schema, SourceSnapshot current, Map<Long, Version> retained) implements SourceHead {
+    private record Head(Schema schema, SourceSnapshot current, Map<Long, Version> retained, List<Logged> log)
+            implements SourceHead {
         @Override
         public String uuid() {
             return UUID;
@@ -177,11 +188,6 @@ public final class ModelSource {
         @Override
         public Optional<SourceSnapshot> find(long snapshotId) {
             return Optional.ofNullable(retained.get(snapshotId)).map(Version::snapshot);
-        }
-
-        @Override
-        public long becameCurrentMillis(SourceSnapshot snapshot) {
-            return snapshot.timeMillis();
         }
     }
 }

@@ -11,6 +11,7 @@ import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -89,9 +90,22 @@ public final class SourceView {
     /** A retained instant that holds what was current at a time, by the source's clocks. */
     public OptionalLong instantAt(long timeMillis) {
         catchUp();
-        return lastInstant(snapshot -> snapshot.timeMillis() <= timeMillis)
-                .map(OptionalLong::of)
-                .orElseGet(OptionalLong::empty);
+        TableState state = table.fresh();
+        Snapshot next = null;
+        for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
+            if (snapshot.timeMillis() <= timeMillis) {
+                if (next != null && next.parentId() != snapshot.id() && snapshot.timeMillis() < timeMillis) {
+                    throw ErrorCode.EXPIRED.error(
+                            "Table '" + state.name() + "' cannot tell which snapshot its source had at "
+                                    + Instant.ofEpochMilli(timeMillis) + ": those before "
+                                    + Instant.ofEpochMilli(next.timeMillis())
+                                    + " had expired, or could not be read, when it came to them. Give a later time, or a snapshot_id.");
+                }
+                return OptionalLong.of(next == null ? state.instant() : next.instant() - 1);
+            }
+            next = snapshot;
+        }
+        return OptionalLong.empty();
     }
 
     /** The source's snapshot at an instant that has just been read. Empty while the source has none. */

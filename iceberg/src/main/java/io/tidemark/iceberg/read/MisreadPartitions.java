@@ -1,0 +1,54 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.iceberg.follow.IcebergSources;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Refuses a plan of a followed table if its client would misread a value that is only in a file's partition. */
+record MisreadPartitions(Planning planning, IcebergSources sources, TableMetadata metadata, PlanRequest request) {
+    private static final int PARALLEL_READS = 32;
+
+    private record Doubt(String path, NestedField column, Object value) {}
+
+    /** Only its footer says whether a file has a column, so that is read only where the answer matters. */
+    void refuse(List<DataFile> files) {
+        List<Doubt> doubts = planning.dialect().needsPlans()
+                ? files.stream().flatMap(file -> doubtsOf(file).stream()).toList()
+                : List.of();
+        if (doubts.isEmpty()) {
+            return;
+        }
+        Function<List<FileField>, Set<Integer>> held = IcebergSources.columnsHeld(metadata);
+        planning.context().scheduler().map(doubts, PARALLEL_READS, doubt -> {
+            List<FileField> fields =
+                    planning.context().parquet().fieldsOf(sources.io().locate(doubt.path));
+            if (!held.apply(fields).contains(doubt.column.fieldId())) {
+                String text = Transforms.identity().toHumanString(doubt.column.type(), doubt.value);
+                throw Dialect.misreadPath(doubt.column.name(), doubt.value, text, doubt.path);
+            }
+            return doubt;
+        });
+    }
+
+    private List<Doubt> doubtsOf(DataFile file) {
+        List<Doubt> doubts = new ArrayList<>();
+        for (int i = 0; i < file.partition().size(); i++) {
+            PartitionField field = metadata.spec(file.specId()).fields().get(i);
+            if (field.transform().isIdentity()
+                    && metadata.schema().asStruct().field(field.sourceId()) instanceof NestedField column
+                    && file.partition().get(i, Object.class) instanceof Object value
+                    && planning.dialect().misreadsIfOnlyInPath(column.name(), value, request)) {
+                doubts.add(new Doubt(file.location(), column, value));
+            }
+        }
+        return doubts;
+    }
+}
