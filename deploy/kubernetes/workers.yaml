@@ -30,6 +30,7 @@ spec:
             - --role=worker
             - --name=$(POD)
             - --store=$(STORE)
+            - --allow=$(ALLOW)
             - --listen=0.0.0.0:7420
             - --url=http://$(POD_IP):7420
             - --dir=/tmp/node

@@ -28,3 +28,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: Over 5% of commits get an error of the server, description: Metrics and logs}
+  - name: commits of Iceberg clients count too
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_http_requests_seconds_count{route="POST /iceberg/v1/{prefix}/namespaces/{namespace}/tables/{table}", status="503"}', values: 0+100x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TidemarkCommitsFail
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Over 5% of commits get an error of the server, description: Metrics and logs}
+  - name: a route's first damage raises an alert, which ends if no more follows
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_http_requests_seconds_count{route="GET /rows", status="500"}', values: _x20 1+0x40}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: TidemarkDamageOrBug
+        exp_alerts:
+          - exp_labels: {severity: warning, route: GET /rows}
+            exp_annotations: {summary: GET /rows met a damaged object or a bug, description: Metrics and logs}
+      - {eval_time: 50m, alertname: TidemarkDamageOrBug}

@@ -24,13 +24,18 @@ groups:
         annotations: {summary: A worker fails tasks that others can do, description: A build is stuck}
       - alert: TidemarkCommitsFail
         expr: >
-          sum(rate(tidemark_http_requests_seconds_count{route=~".*/commits", status=~"5.."}[5m]))
-          / sum(rate(tidemark_http_requests_seconds_count{route=~".*/commits"}[5m])) > 0.05
+          sum(rate(tidemark_http_requests_seconds_count{route=~".*/commits|POST /iceberg/.*/tables/.table.", status=~"5.."}[5m]))
+          / sum(rate(tidemark_http_requests_seconds_count{route=~".*/commits|POST /iceberg/.*/tables/.table."}[5m])) > 0.05
         for: 5m
         labels: {severity: critical}
         annotations: {summary: Over 5% of commits get an error of the server, description: Metrics and logs}
       - alert: TidemarkDamageOrBug
-        expr: sum by (route) (increase(tidemark_http_requests_seconds_count{status="500"}[15m])) > 0
+        # A series begins at its first error, so no rise shows that one.
+        expr: >
+          sum by (route) (
+            increase(tidemark_http_requests_seconds_count{status="500"}[15m]) > 0
+            or (tidemark_http_requests_seconds_count{status="500"} unless last_over_time(tidemark_http_requests_seconds_count{status="500"}[15m] offset 15m))
+          ) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.route }} met a damaged object or a bug", description: Metrics and logs}
       - alert: TidemarkStoreFails

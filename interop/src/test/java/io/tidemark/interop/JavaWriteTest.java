@@ -376,6 +376,16 @@ class JavaWriteTest extends WithJavaCatalog {
     }
 
     @Test
+    void aStagedCreationKeepsItsPeriodOfErasure() {
+        catalog.buildTable(name("staged"), SCHEMA)
+                .withProperty("tidemark.erase-seconds", "5")
+                .createTransaction()
+                .commitTransaction();
+        assertThat(cluster.client.get("/v1/tables/staged").get("erase_seconds").asLong())
+                .isEqualTo(5);
+    }
+
+    @Test
     void aCreateWhoseRowsAreRefusedLeavesNoTable() {
         Transaction create =
                 catalog.buildTable(name("unborn"), SCHEMA).withProperties(KEYED).createTransaction();

@@ -52,6 +52,8 @@ class DeployFilesTest {
                                 .toList())
                         .role)
                 .containsExactly(Role.SERVER, Role.WORKER);
+        // Workers read a followed table's manifests.
+        assertThat(commands).allMatch(args -> args.toString().contains("--allow=$(ALLOW)"));
     }
 
     @Test

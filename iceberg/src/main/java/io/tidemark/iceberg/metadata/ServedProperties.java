@@ -89,6 +89,10 @@ public final class ServedProperties {
     private static Map<String, String> fixed(TableHeader header) {
         Map<String, String> fixed = new HashMap<>(FIXED);
         fixed.put(RETAIN_SECONDS, String.valueOf(header.retention().instantSeconds()));
+        // A staged creation stores nothing, and its commit brings back only what it was served.
+        if (!header.retention().keepsImports()) {
+            fixed.put(ERASE_SECONDS, String.valueOf(header.retention().eraseSeconds()));
+        }
         if (header.schema().keyed()) {
             fixed.put(
                     KEY,
