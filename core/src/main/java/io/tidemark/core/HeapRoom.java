@@ -25,14 +25,14 @@ public final class HeapRoom implements Allowance {
     public void take(long bytes) {
         long total = taken.addAndGet(bytes);
         if (total > HEAP_BYTES / 3) {
-            throw ErrorCode.TOO_LARGE.error("Cannot hold " + user + ": it takes over a third of this process's heap of "
+            throw new NoRoomException(ErrorCode.TOO_LARGE, "Cannot hold " + user + ": it takes over a third of this process's heap of "
                     + (HEAP_BYTES >> 20) + " MiB. Give the nodes more memory.");
         }
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.
             System.gc();
             if (!fits(bytes)) {
-                throw ErrorCode.UNAVAILABLE.error(
+                throw new NoRoomException(ErrorCode.UNAVAILABLE, 
                         "Cannot hold " + user + " now: other work has the memory. Try again.");
             }
         }

@@ -23,16 +23,18 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
     private final List<Column> columns;
     private final ReadOptions options;
     private final ReadTrace trace;
+    private final ResumingRows source;
     private Iterator<Row> rows;
     private long returned;
     private @Nullable Row last;
     private boolean morePages;
 
-    Answer(PageToken start, List<Column> columns, ReadOptions options, ReadTrace trace, Iterator<Row> rows) {
+    Answer(PageToken start, List<Column> columns, ReadOptions options, ReadTrace trace, ResumingRows rows) {
         this.start = start;
         this.columns = options.addresses() ? ADDRESS_COLUMNS : columns;
         this.options = options;
         this.trace = trace;
+        this.source = rows;
         this.rows = rows;
     }
 
@@ -96,5 +98,6 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
     @Override
     public void close() {
         rows = Collections.emptyIterator();
+        source.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import java.util.Iterator;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
@@ -42,7 +43,7 @@ final class CoveredRows {
     }
 
     /** The live ones, in the same order. Their files must be in the table. */
-    List<Row> of(List<Entry> entries) {
+    Iterator<Row> of(List<Entry> entries) {
         long[] addresses = entries.stream().mapToLong(Entry::address).sorted().toArray();
         long[] fileIds = distinctFiles(addresses);
         List<DataFile> files = Arrays.stream(fileIds)
@@ -70,7 +71,7 @@ final class CoveredRows {
                         row.entry().key()));
             }
         }
-        return rows;
+        return rows.iterator();
     }
 
     private List<Object[]> decodeAndOffer(List<Suspect> rows) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.CacheKey;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.FileCheck;
@@ -36,7 +37,7 @@ record DoubtedKeys(TableView view, SpreadFetch spread) {
                 .toList();
         for (List<Doubted> batch : Groups.packed(files, file -> file.unread.positions().length / KEYS_PER_BATCH)) {
             Map<Long, List<Object[]>> ofWorkers =
-                    spread.fetch(batch.stream().map(Doubted::unread).toList());
+                    spread.fetch(batch.stream().map(Doubted::unread).toList(), ReadRoom.uncounted());
             view.fanout().map(batch, file -> {
                 if (file.unread.positions().length > 0) {
                     learn(

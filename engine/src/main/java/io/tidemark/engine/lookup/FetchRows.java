@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadBudget;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
@@ -15,23 +17,32 @@ import java.util.List;
 
 /** Reads rows by their positions, for a large lookup. They come back in the order of the pieces. */
 public record FetchRows(List<Column> columns, List<Piece> pieces) implements Task<FetchRows.Fetched> {
+    /** If the rows take more, the task fails, and the server finds out how many fit. */
+    private static final long MOST_BYTES = 2 * Portions.MOST_BYTES;
+
     @SuppressWarnings("ArrayRecordComponent")
     public record Piece(ParquetSource file, int[] positions) {}
 
     /** The rows as a Parquet file, which is never stored. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Fetched(ParquetSource file, byte[] bytes) {
-        Iterator<Object[]> rows(Scheduler scheduler, List<Column> columns) {
+        Iterator<Object[]> rows(Scheduler scheduler, List<Column> columns, ReadRoom pages) {
             MemoryStore memory = new MemoryStore();
             memory.put(file.location(), bytes);
             return new ParquetFiles(memory, scheduler, new ReadCache(scheduler, 0))
                     .open(file)
-                    .rows(columns);
+                    .rows(columns, pages);
         }
     }
 
     @Override
     public Fetched run(NodeContext node) {
+        try (ReadRoom task = ReadBudget.OF_PROCESS.eager()) {
+            return fetch(node, task.part(MOST_BYTES));
+        }
+    }
+
+    private Fetched fetch(NodeContext node, ReadRoom room) {
         ParquetFiles files = node.parquet();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(columns, bytes);
@@ -39,7 +50,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
                 .map(
                         pieces,
                         ReadWorkers.parallelism(node.store()),
-                        piece -> files.fetch(piece.file(), columns, piece.positions()))
+                        piece -> files.fetch(piece.file(), columns, piece.positions(), room))
                 .forEach(rows -> rows.forEach(writer::write));
         return new Fetched(writer.finish("fetched.parquet"), bytes.toByteArray());
     }

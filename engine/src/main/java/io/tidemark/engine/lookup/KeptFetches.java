@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.format.schema.RowSize;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -16,28 +18,30 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class KeptFetches {
     private static final int MOST_ROWS = Lookup.FIRST_BATCH;
+    private static final int MOST_BYTES = 256 << 10;
 
     private record Key(ParquetSource source, List<Column> columns, List<Integer> positions) {}
 
     private final Readers readers;
     private final Map<Key, List<Object[]>> kept = new ConcurrentHashMap<>();
     private final AtomicLong rowsFetched = new AtomicLong();
+    private final AtomicLong bytesFetched = new AtomicLong();
 
     KeptFetches(Readers readers) {
         this.readers = readers;
     }
 
     /** Callers must not change the rows. */
-    List<Object[]> fetch(DataFile file, List<Column> columns, int[] positions) {
+    List<Object[]> fetch(DataFile file, List<Column> columns, int[] positions, ReadRoom room) {
         if (positions.length > MOST_ROWS) {
-            return readers.parquet().fetch(file.source(), columns, positions);
+            return readers.parquet().fetch(file.source(), columns, positions, room);
         }
         Key key =
                 new Key(file.source(), columns, Arrays.stream(positions).boxed().toList());
         List<Object[]> rows = kept.get(key);
         if (rows == null) {
-            rows = readers.parquet().fetch(file.source(), columns, positions);
-            if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS) {
+            rows = readers.parquet().fetch(file.source(), columns, positions, room);
+            if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS && bytesFetched.addAndGet(rows.stream().mapToLong(RowSize::of).sum()) <= MOST_BYTES) {
                 kept.put(key, rows);
             }
         }

@@ -46,7 +46,7 @@ final class Lookup implements ReadAhead.Reads {
     static Iterator<Row> rows(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
-                view.readers().scheduler(), Batches.AHEAD, new Lookup(view, finder, fetcher, trace, after, limit));
+                view.readers().scheduler(), fetcher.batchesAhead(), new Lookup(view, finder, fetcher, trace, after, limit));
     }
 
     /** For a caller that has no use for the first row before the last, so each small batch would only cost a round trip. */
@@ -55,7 +55,7 @@ final class Lookup implements ReadAhead.Reads {
         Lookup lookup = new Lookup(view, finder, fetcher, trace, after, limit);
         lookup.batches = Batches.toFetch(view, limit, FULL_BATCH);
         lookup.windowSize = FIRST_WINDOW * WINDOW_GROWTH;
-        return new ReadAhead(view.readers().scheduler(), Batches.AHEAD, lookup);
+        return new ReadAhead(view.readers().scheduler(), fetcher.batchesAhead(), lookup);
     }
 
     /** For a lookup that needs few values or none, and has filled its first window. */
@@ -69,7 +69,7 @@ final class Lookup implements ReadAhead.Reads {
         Lookup lookup = new Lookup(view, finder, fetcher, trace, Address.BEFORE_ALL, limit);
         lookup.take(first);
         lookup.inFullBatches = true;
-        return new ReadAhead(view.readers().scheduler(), Batches.AHEAD, lookup);
+        return new ReadAhead(view.readers().scheduler(), fetcher.batchesAhead(), lookup);
     }
 
     @Override
@@ -88,7 +88,7 @@ final class Lookup implements ReadAhead.Reads {
             return rowsOfKey::iterator;
         }
         long[] batch = nextBatch();
-        return () -> fetcher.fetch(batch).iterator();
+        return () -> fetcher.fetch(batch);
     }
 
     private void nextWindow() {
@@ -106,7 +106,7 @@ final class Lookup implements ReadAhead.Reads {
     private boolean fetchRowsOfKey(AddressWindow window) {
         long[] found = window.finish();
         if (found.length > 0 && found.length <= FIRST_BATCH && window.ceiling() == Address.AFTER_ALL) {
-            List<Row> rows = fetcher.fetch(found);
+            List<Row> rows = fetcher.fetchAtOnce(found).orElse(List.of());
             if (window.displacer().stream()
                     .allMatch(address -> rows.stream().anyMatch(row -> row.address() == address))) {
                 rowsOfKey = rows;

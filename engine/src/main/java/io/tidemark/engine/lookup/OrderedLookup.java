@@ -22,7 +22,7 @@ final class OrderedLookup implements ReadAhead.Reads {
     private static final int MOST_BLOCKS = 4096;
 
     private final EntryFinder finder;
-    private final Function<List<Entry>, List<Row>> liveRows;
+    private final Function<List<Entry>, Iterator<Row>> liveRows;
     private final Batches batches;
     private final ReadTrace trace;
     private final long windowBytes;
@@ -33,7 +33,7 @@ final class OrderedLookup implements ReadAhead.Reads {
 
     OrderedLookup(
             EntryFinder finder,
-            Function<List<Entry>, List<Row>> liveRows,
+            Function<List<Entry>, Iterator<Row>> liveRows,
             Batches batches,
             ReadTrace trace,
             Entry after,
@@ -45,23 +45,6 @@ final class OrderedLookup implements ReadAhead.Reads {
         this.searchedThrough = after;
         this.windowBytes = Math.min(WINDOW_BYTES, WINDOW_BYTES_PER_SMALL_RUN_ROW * smallRunRows);
         this.blocks = (int) Math.min(FIRST_BLOCKS, 2 + batches.limit() / ROWS_PER_BLOCK);
-    }
-
-    /** For columns that the entries lack: fetches a batch in address order, and puts it back into the entries'. */
-    static Function<List<Entry>, List<Row>> fetchedBy(RowFetcher fetcher) {
-        return batch -> {
-            Map<Long, Row> live = fetcher
-                    .fetch(batch.stream().mapToLong(Entry::address).sorted().toArray())
-                    .stream()
-                    .collect(Collectors.toMap(Row::address, row -> row));
-            return batch.stream()
-                    .filter(entry -> live.containsKey(entry.address()))
-                    .map(entry -> new Row(
-                            entry.address(),
-                            Objects.requireNonNull(live.get(entry.address())).values(),
-                            entry.key()))
-                    .toList();
-        };
     }
 
     @Override
@@ -78,7 +61,7 @@ final class OrderedLookup implements ReadAhead.Reads {
         int first = next;
         next = batches.endOfNext(first, entries.size(), i -> entries.get(i).address());
         List<Entry> batch = entries.subList(first, next);
-        return () -> liveRows.apply(batch).iterator();
+        return () -> liveRows.apply(batch);
     }
 
     private void nextWindow(Entry after) {

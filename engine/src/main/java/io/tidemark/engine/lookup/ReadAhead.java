@@ -39,6 +39,8 @@ final class ReadAhead extends Lookahead<Row> {
     @Override
     protected @Nullable Row read() {
         while (!current.hasNext()) {
+            // The read that has ended no longer counts its pages, so they must not outlast the next one's start.
+            current = Collections.emptyIterator();
             if (running.isEmpty()) {
                 Supplier<Iterator<Row>> read = reads.next(false);
                 if (read == null) {

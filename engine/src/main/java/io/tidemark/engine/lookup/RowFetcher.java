@@ -1,5 +1,8 @@
 package io.tidemark.engine.lookup;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
@@ -36,6 +39,8 @@ final class RowFetcher {
     private final SpreadFetch spread;
     private final KeyRanges ranges;
     private final ReadTrace trace;
+    private final ReadRoom answer;
+    private final Portions portions;
     private final int wantedColumns;
     /** The wanted columns, and then any that only the checks need. */
     private final List<Column> plainColumns;
@@ -53,12 +58,13 @@ final class RowFetcher {
             IndexSpec index,
             KeyRanges ranges,
             List<Column> wanted,
+            ReadRoom answer,
             ReadTrace trace) {
-        this(view, fetches, spread, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, trace);
+        this(view, fetches, spread, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, answer, trace);
     }
 
     /** For addresses that come from no index. */
-    RowFetcher(TableView view, List<Column> wanted, ReadTrace trace) {
+    RowFetcher(TableView view, List<Column> wanted, ReadRoom answer, ReadTrace trace) {
         this(
                 view,
                 new KeptFetches(view.readers()),
@@ -66,6 +72,7 @@ final class RowFetcher {
                 List.of(),
                 new KeyRanges(List.of()),
                 wanted,
+                answer,
                 trace);
     }
 
@@ -76,12 +83,15 @@ final class RowFetcher {
             List<Column> hashedColumns,
             KeyRanges ranges,
             List<Column> wanted,
+            ReadRoom answer,
             ReadTrace trace) {
         this.view = view;
         this.fetches = fetches;
         this.spread = spread;
         this.ranges = ranges;
         this.trace = trace;
+        this.answer = answer;
+        this.portions = new Portions(answer);
         this.wantedColumns = wanted.size();
         this.hashedColumns = hashedColumns;
         this.keyColumns = view.state().schema().keyColumns();
@@ -95,8 +105,39 @@ final class RowFetcher {
         return this;
     }
 
+    int batchesAhead() {
+        return answer.frugal() ? 0 : Batches.AHEAD;
+    }
+
     /** Addresses must ascend, and name files that are in the table. */
-    List<Row> fetch(long[] addresses) {
+    Iterator<Row> fetch(long[] addresses) {
+        return portions.of(addresses.length, (from, to, room) -> fetch(Arrays.copyOfRange(addresses, from, to), room));
+    }
+
+    /** The same for entries of a sorted index, in their order. */
+    Iterator<Row> fetch(List<Entry> entries) {
+        return portions.of(entries.size(), (from, to, room) -> fetch(entries.subList(from, to), room));
+    }
+
+    /** Empty if the rows are too large to hold together. */
+    Optional<List<Row>> fetchAtOnce(long[] addresses) {
+        return portions.atOnce(room -> fetch(addresses, room));
+    }
+
+    private List<Row> fetch(List<Entry> entries, ReadRoom room) {
+        Map<Long, Row> live = fetch(entries.stream().mapToLong(Entry::address).sorted().toArray(), room)
+                .stream()
+                .collect(Collectors.toMap(Row::address, row -> row));
+        return entries.stream()
+                .filter(entry -> live.containsKey(entry.address()))
+                .map(entry -> new Row(
+                        entry.address(),
+                        Objects.requireNonNull(live.get(entry.address())).values(),
+                        entry.key()))
+                .toList();
+    }
+
+    private List<Row> fetch(long[] addresses, ReadRoom room) {
         List<Candidates> files = byFile(addresses);
         Supplier<List<FileCheck>> checking =
                 () -> view.liveness().check(files.stream().map(Candidates::file).toList(), addresses);
@@ -108,7 +149,7 @@ final class RowFetcher {
         CompletableFuture<List<FileCheck>> checked =
                 overlap ? scheduler.fork(checking) : CompletableFuture.completedFuture(checking.get());
         List<Object[]> early = overlap
-                ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions())
+                ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions(), room)
                 : null;
         List<FileCheck> checks = scheduler.await(checked);
         if (untouched != null) {
@@ -123,9 +164,9 @@ final class RowFetcher {
                         : want(files.get(i).positions(), checks.get(i)))
                 .toList();
         Map<Long, List<Object[]>> known =
-                early != null ? Map.of(files.getFirst().file().id(), early) : ofWorkers(wants);
+                early != null ? Map.of(files.getFirst().file().id(), early) : ofWorkers(wants, room);
         IntFunction<List<Row>> fetchFile = i ->
-                fetch(wants.get(i), checks.get(i), known.get(files.get(i).file().id()));
+                fetch(wants.get(i), checks.get(i), known.get(files.get(i).file().id()), room);
         boolean bulk = addresses.length > Lookup.FIRST_BATCH;
         // A count has thousands of files with nothing to read, which are not worth a thread.
         List<Integer> toRead = IntStream.range(0, files.size())
@@ -150,10 +191,12 @@ final class RowFetcher {
     /** Whether the row's record key is one that was asked for, live or not. Only for a record-key index. */
     boolean matches(long address) {
         DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
+        try (ReadRoom room = answer.part()) {
         // The row is most likely the answer, and this read is kept for that.
         KeyBatch key =
-                keysOf(read(file, keyedColumns, new int[] {Address.position(address)}), keyedColumns, keyColumns);
+                keysOf(read(file, keyedColumns, new int[] {Address.position(address)}, room), keyedColumns, keyColumns);
         return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
+        }
     }
 
     private List<Candidates> byFile(long[] addresses) {
@@ -181,8 +224,8 @@ final class RowFetcher {
                 positions);
     }
 
-    private Map<Long, List<Object[]>> ofWorkers(List<Want> wants) {
-        Map<Long, List<Object[]>> rows = spread.fetch(wants);
+    private Map<Long, List<Object[]>> ofWorkers(List<Want> wants, ReadRoom room) {
+        Map<Long, List<Object[]>> rows = spread.fetch(wants, room);
         for (Want want : wants) {
             if (rows.containsKey(want.file().id())) {
                 trace.fetchedRows(() -> "Workers fetched " + want.positions().length + " candidates from "
@@ -193,11 +236,11 @@ final class RowFetcher {
     }
 
     /** @param known the wanted values, if they have been read already */
-    private List<Row> fetch(Want want, FileCheck check, @Nullable List<Object[]> known) {
+    private List<Row> fetch(Want want, FileCheck check, @Nullable List<Object[]> known, ReadRoom room) {
         int[] positions = want.positions();
         List<Column> columns = want.columns();
         boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
-        List<Object[]> values = known != null ? known : read(check.file(), columns, positions);
+        List<Object[]> values = known != null ? known : read(check.file(), columns, positions, room);
         @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
         @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, keyColumns) : null;
         List<Row> rows = new ArrayList<>();
@@ -213,13 +256,13 @@ final class RowFetcher {
         return rows;
     }
 
-    private List<Object[]> read(DataFile file, List<Column> columns, int[] positions) {
+    private List<Object[]> read(DataFile file, List<Column> columns, int[] positions, ReadRoom room) {
         if (columns.isEmpty() || positions.length == 0) {
             return Collections.nCopies(positions.length, new Object[0]);
         }
         trace.fetchedRows(() -> "Fetched " + positions.length + " candidates from "
                 + file.source().location());
-        return fetches.fetch(file, columns, positions);
+        return fetches.fetch(file, columns, positions, room);
     }
 
     private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, List<Column> keyColumns) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Lookahead;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
@@ -24,16 +25,18 @@ final class Scan implements ReadAhead.Reads {
     private final TableView view;
     private final List<Column> columns;
     private final long after;
+    private final ReadRoom answer;
     private final ReadTrace trace;
     private final Iterator<List<DataFile>> groups;
     private final Liveness liveness;
     private final boolean limited;
     private final Deque<Supplier<Iterator<Row>>> planned = new ArrayDeque<>();
 
-    private Scan(TableView view, List<Column> columns, long after, long limit, ReadTrace trace) {
+    private Scan(TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
         this.view = view;
         this.columns = columns;
         this.after = after;
+        this.answer = answer;
         this.trace = trace;
         List<DataFile> files = view.filesFrom(Address.fileId(after)).toList();
         long rows = files.stream().mapToLong(DataFile::rows).sum();
@@ -42,8 +45,8 @@ final class Scan implements ReadAhead.Reads {
         this.limited = limit < rows;
     }
 
-    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadTrace trace) {
-        return new ReadAhead(view.readers().scheduler(), FILES_AHEAD, new Scan(view, columns, after, limit, trace));
+    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
+        return new ReadAhead(view.readers().scheduler(), answer.frugal() ? 0 : FILES_AHEAD, new Scan(view, columns, after, limit, answer, trace));
     }
 
     @Override
@@ -70,9 +73,10 @@ final class Scan implements ReadAhead.Reads {
 
     private Iterator<Row> read(DataFile file, RoaringBitmap dead) {
         trace.scannedFile(() -> "Scanned " + file.source().location());
+        ReadRoom pages = answer.part();
         Iterator<Object[]> stored = columns.isEmpty()
                 ? Collections.nCopies(file.rows(), new Object[0]).iterator()
-                : view.readers().parquet().open(file.source()).rowsSkipping(columns, dead::contains);
+                : view.readers().parquet().open(file.source()).rowsSkipping(columns, dead::contains, pages);
         Iterator<Row> live = new Lookahead<>() {
             private int position = -1;
 
@@ -85,6 +89,7 @@ final class Scan implements ReadAhead.Reads {
                         return new Row(address, values);
                     }
                 }
+                pages.close();
                 return null;
             }
         };

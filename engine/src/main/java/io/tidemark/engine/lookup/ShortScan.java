@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.schema.Column;
@@ -34,11 +35,11 @@ final class ShortScan implements ReadAhead.Reads {
         this.after = after;
     }
 
-    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadTrace trace) {
+    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadRoom room, ReadTrace trace) {
         return new ReadAhead(
                 view.readers().scheduler(),
                 0,
-                new ShortScan(view, new RowFetcher(view, columns, trace), after, limit, trace));
+                new ShortScan(view, new RowFetcher(view, columns, room, trace), after, limit, trace));
     }
 
     @Override
@@ -59,6 +60,6 @@ final class ShortScan implements ReadAhead.Reads {
         long[] batch = LongStream.range(first, next)
                 .map(position -> Address.of(fileId, (int) position))
                 .toArray();
-        return () -> fetcher.fetch(batch).iterator();
+        return () -> fetcher.fetch(batch);
     }
 }

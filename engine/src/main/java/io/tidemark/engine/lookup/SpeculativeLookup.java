@@ -28,7 +28,13 @@ final class SpeculativeLookup {
     /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
     Answer answer(Predicate<TableState> worthwhile) {
         TableState fresh = source.fresh(() -> begin(worthwhile));
-        return early != null && early.instant() == fresh.instant() ? early.answer() : lookup.apply(fresh);
+        if (early != null) {
+            if (early.instant() == fresh.instant()) {
+                return early.answer();
+            }
+            early.answer().close();
+        }
+        return lookup.apply(fresh);
     }
 
     private void begin(Predicate<TableState> worthwhile) {

@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.format.schema.RowSize;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.schema.Column;
@@ -42,7 +44,7 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
     private record Line(int worker, List<Column> columns) {}
 
     /** By file id, the wanted rows of those files that the workers have read. */
-    Map<Long, List<Object[]>> fetch(List<Want> wants) {
+    Map<Long, List<Object[]>> fetch(List<Want> wants, ReadRoom room) {
         List<Want> real = wants.stream()
                 .filter(want -> !want.columns().isEmpty() && want.positions().length > 0)
                 .toList();
@@ -61,13 +63,13 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
             }
         }
         scheduler
-                .map(List.copyOf(lines.entrySet()), lines.size(), line -> run(line.getKey(), line.getValue(), rows))
+                .map(List.copyOf(lines.entrySet()), lines.size(), line -> run(line.getKey(), line.getValue(), rows, room))
                 .forEach(failed -> failed.forEach(rows::remove));
         return rows;
     }
 
     /** Fills in the rows, and returns the ids of the files for which that failed. */
-    private Set<Long> run(Line line, List<Piece> pieces, Map<Long, List<Object[]>> rows) {
+    private Set<Long> run(Line line, List<Piece> pieces, Map<Long, List<Object[]>> rows, ReadRoom room) {
         Set<Long> failed = new HashSet<>();
         for (List<Piece> some : Groups.ofSize(pieces, PIECES_PER_TASK)) {
             FetchRows task = new FetchRows(
@@ -78,11 +80,15 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
                 some.forEach(piece -> failed.add(piece.want().file().id()));
                 continue;
             }
-            Iterator<Object[]> values = fetched.rows(scheduler, line.columns());
+            try (ReadRoom pages = room.part()) {
+            pages.take(fetched.bytes().length);
+            Iterator<Object[]> values = fetched.rows(scheduler, line.columns(), pages);
             for (Piece piece : some) {
                 List<Object[]> ofFile = rows.getOrDefault(piece.want().file().id(), List.of());
                 for (int row = piece.from(); row < piece.to(); row++) {
                     ofFile.set(row, values.next());
+                    room.take(RowSize.of(ofFile.get(row)));
+                }
                 }
             }
         }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Liveness;
@@ -180,15 +181,15 @@ public final class TableReader {
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = columns(state.schema(), options);
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query = (now, after) -> scanned(now, after, columns, options.limit(), trace);
-        return new Answer(start, columns, options, trace, new ResumingRows(recovery, query, state, start));
+        ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
+        return new Answer(start, columns, options, trace, new ResumingRows(readers.scheduler(), recovery, query, state, start));
     }
 
     private Iterator<Row> scanned(
-            TableState state, PageToken after, List<Column> columns, long limit, ReadTrace trace) {
+            TableState state, PageToken after, List<Column> columns, long limit, ReadRoom room, ReadTrace trace) {
         return limit <= ShortScan.MOST_ROWS
-                ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, trace)
-                : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, trace);
+                ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, room, trace)
+                : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, room, trace);
     }
 
     /** {@code condition} is given the index's columns. */
@@ -229,13 +230,13 @@ public final class TableReader {
 
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query = (now, after) -> rows(question, now, after, options.limit(), fetches, trace);
+        ResumingRows.Query query = (now, after, room) -> rows(question, now, after, options.limit(), fetches, room, trace);
         return new Answer(
                 question.start(),
                 question.columns(),
                 options,
                 trace,
-                new ResumingRows(recovery, query, state, question.start()));
+                new ResumingRows(readers.scheduler(), recovery, query, state, question.start()));
     }
 
     /** Counts the rows that {@link #lookup} would return. */
@@ -307,16 +308,16 @@ public final class TableReader {
     }
 
     private Iterator<Row> rows(
-            Question question, TableState state, PageToken place, long limit, KeptFetches fetches, ReadTrace trace) {
+            Question question, TableState state, PageToken place, long limit, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
         TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
         long after = place.lastAddress();
         if (place.lastKey() != null) {
-            return inIndexOrder(question, view, place.lastEntry(view, index), limit, fetches, trace);
+            return inIndexOrder(question, view, place.lastEntry(view, index), limit, fetches, room, trace);
         }
         CandidateFinder finder = finder(view, question, trace);
         if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
-            RowFetcher fetcher = fetcher(view, question, fetches, trace);
+            RowFetcher fetcher = fetcher(view, question, fetches, room, trace);
             return question.takenWhole()
                     ? Lookup.allRows(view, finder, fetcher, trace, after, limit)
                     : Lookup.rows(view, finder, fetcher, trace, after, limit);
@@ -334,7 +335,7 @@ public final class TableReader {
             return Lookup.rows(
                     settled,
                     finder(settled, question, trace),
-                    fetcher(settled, question, fetches, trace),
+                    fetcher(settled, question, fetches, room, trace),
                     trace,
                     after,
                     limit);
@@ -343,11 +344,11 @@ public final class TableReader {
             trace.note(() -> "Workers probe the record-key index for the tail's keys, so few keys are fetched");
         }
         return Lookup.rows(
-                view, finder, fetcher(view, question, fetches, trace).exempting(exempt), trace, first, limit);
+                view, finder, fetcher(view, question, fetches, room, trace).exempting(exempt), trace, first, limit);
     }
 
-    private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadTrace trace) {
-        return new RowFetcher(view, fetches, spread(), question.index(), question.ranges(), question.columns(), trace);
+    private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
+        return new RowFetcher(view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace);
     }
 
     private SpreadFetch spread() {
@@ -356,7 +357,7 @@ public final class TableReader {
     }
 
     private Iterator<Row> inIndexOrder(
-            Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadTrace trace) {
+            Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
         Index index = ready(view.state().index(question.index().id()));
         boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
         if (covered) {
@@ -366,12 +367,12 @@ public final class TableReader {
                 new EntryFinder(view, index, question.ranges(), question.files(), trace),
                 covered
                         ? new CoveredRows(view, index.spec(), question.columns())::of
-                        : OrderedLookup.fetchedBy(fetcher(view, question, fetches, trace)),
+                        : fetcher(view, question, fetches, room, trace)::fetch,
                 covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
                 trace,
                 after,
                 smallRunRows);
-        return new ReadAhead(readers.scheduler(), Batches.AHEAD, lookup);
+        return new ReadAhead(readers.scheduler(), room.frugal() ? 0 : Batches.AHEAD, lookup);
     }
 
     private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -114,12 +115,17 @@ public final class ParquetFiles {
 
     /** As {@link ParquetReader#fetch}. If the footer is not cached, its read brings the page indexes too. */
     public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions) {
+        return fetch(source, columns, ascendingPositions, ReadRoom.uncounted());
+    }
+
+    /** The rows stay charged to the room. */
+    public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions, ReadRoom room) {
         FileEnd[] end = {FileEnd.NONE};
         Footer footer = footer(source, start -> {
             end[0] = FileEnd.read(stored(source), source.size(), source.footerLength(), scheduler);
             return end[0].copyFrom(start);
         });
-        return reader(source, footer, end[0]).fetch(columns, ascendingPositions);
+        return reader(source, footer, end[0]).fetch(columns, ascendingPositions, room);
     }
 
     /** By column id, the range of each column's values as encoded keys, where the footer gives one. */

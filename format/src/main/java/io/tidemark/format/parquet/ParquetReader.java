@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Allowance;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
@@ -53,12 +54,20 @@ public final class ParquetReader {
 
     /** A dead row comes with no values, so one that cannot be read does not take the others with it. */
     public Iterator<Object[]> rowsSkipping(List<Column> columns, IntPredicate dead) {
-        return new RowScan(file, project(columns), file.stored().heapRoom(), dead);
+        return rowsSkipping(columns, dead, ReadRoom.uncounted());
+    }
+
+    public Iterator<Object[]> rowsSkipping(List<Column> columns, IntPredicate dead, ReadRoom room) {
+        return new RowScan(file, project(columns), room.after(file.stored().heapRoom()), dead);
     }
 
     /** One row for each position, reading only the pages that hold them. */
     public List<Object[]> fetch(List<Column> columns, int[] ascendingPositions) {
-        return new RowFetch(file, project(columns)).fetch(ascendingPositions);
+        return fetch(columns, ascendingPositions, ReadRoom.uncounted());
+    }
+
+    List<Object[]> fetch(List<Column> columns, int[] ascendingPositions, ReadRoom room) {
+        return new RowFetch(file, project(columns), room).fetch(ascendingPositions);
     }
 
     private Projection project(List<Column> columns) {

@@ -35,6 +35,10 @@ final class RangeReads {
         return () -> read.get(index);
     }
 
+    long bytesToRead() {
+        return ranges.stream().mapToLong(Slice::length).sum();
+    }
+
     /** For scans, which no cache should keep. Reads into arrays of at least the wanted length, and returns them. */
     List<byte[]> readInBulk(IntFunction<byte[]> buffers) {
         read = IN_BULK.read(file.stored().store(), file.stored().etag(), ranges, file.scheduler(), buffers);

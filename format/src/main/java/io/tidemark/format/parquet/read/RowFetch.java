@@ -1,7 +1,7 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Allowance;
-import io.tidemark.core.HighWater;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
@@ -12,18 +12,22 @@ import java.util.List;
 public final class RowFetch {
     private static final int PARALLEL_GROUPS = 4;
     private static final int PARALLEL_COLUMNS = 32;
+    private static final int STEP_BYTES = 64 << 10;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Wanted(Group group, int[] rows) {}
 
     private final OpenFile file;
     private final Projection projection;
-    private final Allowance memory;
+    private final Allowance heap;
+    private final ReadRoom room;
 
-    public RowFetch(OpenFile file, Projection projection) {
+    /** The rows are charged to the room itself, and each group's pages to a part of it for as long as they are needed. */
+    public RowFetch(OpenFile file, Projection projection, ReadRoom room) {
         this.file = file;
         this.projection = projection;
-        this.memory = file.stored().heapRoom();
+        this.heap = file.stored().heapRoom();
+        this.room = room;
     }
 
     public List<Object[]> fetch(int[] positions) {
@@ -59,6 +63,13 @@ public final class RowFetch {
     }
 
     private List<Object[]> fetch(Wanted wanted) {
+        try (ReadRoom pages = room.part()) {
+            return fetch(wanted, pages);
+        }
+    }
+
+    private List<Object[]> fetch(Wanted wanted, ReadRoom pages) {
+        Allowance memory = pages.after(heap);
         List<ColumnFetch> columns = new ArrayList<>();
         for (Projection.Source source : projection.sources()) {
             columns.add(new ColumnFetch(
@@ -72,6 +83,10 @@ public final class RowFetch {
 
         RangeReads pageReads = new RangeReads(file);
         columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
+        // A column counts only one stored page at a time, which is all that one row has.
+        if (wanted.rows().length > 1) {
+            pages.take(pageReads.bytesToRead());
+        }
         pageReads.readAsExcerpt();
         file.scheduler()
                 .map(
@@ -84,8 +99,8 @@ public final class RowFetch {
     private List<Object[]> assemble(List<ColumnFetch> columns, int[] positions) {
         List<Object[]> rows = new ArrayList<>(positions.length);
         Cursor[] cursors = new Cursor[columns.size()];
-        HighWater rowMemory = new HighWater(memory);
-        long rowBytes = 0;
+        Allowance rowMemory = room.after(heap);
+        long uncharged = 0;
         for (int i = 0; i < positions.length; i++) {
             if (i > 0 && positions[i] == positions[i - 1]) {
                 rows.add(rows.get(i - 1).clone());
@@ -95,9 +110,13 @@ public final class RowFetch {
                 cursors[column] = columns.get(column).seek(positions[i]);
             }
             rows.add(projection.readRow(cursors));
-            rowBytes += RowSize.of(rows.get(i));
-            rowMemory.reach(rowBytes);
+            uncharged += RowSize.of(rows.get(i));
+            if (uncharged >= STEP_BYTES) {
+                rowMemory.take(uncharged);
+                uncharged = 0;
+            }
         }
+        rowMemory.take(uncharged);
         return rows;
     }
 }
