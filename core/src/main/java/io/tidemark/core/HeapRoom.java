@@ -25,15 +25,17 @@ public final class HeapRoom implements Allowance {
     public void take(long bytes) {
         long total = taken.addAndGet(bytes);
         if (total > HEAP_BYTES / 3) {
-            throw new NoRoomException(ErrorCode.TOO_LARGE, "Cannot hold " + user + ": it takes over a third of this process's heap of "
-                    + (HEAP_BYTES >> 20) + " MiB. Give the nodes more memory.");
+            throw new NoRoomException(
+                    ErrorCode.TOO_LARGE,
+                    "Cannot hold " + user + ": it takes over a third of this process's heap of " + (HEAP_BYTES >> 20)
+                            + " MiB. Give the nodes more memory.");
         }
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.
             System.gc();
             if (!fits(bytes)) {
-                throw new NoRoomException(ErrorCode.UNAVAILABLE, 
-                        "Cannot hold " + user + " now: other work has the memory. Try again.");
+                throw new NoRoomException(
+                        ErrorCode.UNAVAILABLE, "Cannot hold " + user + " now: other work has the memory. Try again.");
             }
         }
     }

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * waited while they held some could wait for each other.
  */
 public final class ReadBudget {
-    public static final ReadBudget OF_PROCESS = new ReadBudget(Runtime.getRuntime().maxMemory());
+    public static final ReadBudget OF_PROCESS =
+            new ReadBudget(Runtime.getRuntime().maxMemory());
 
     /** Most point lookups stay below this, and so share no counter. */
     private static final long FREE_BYTES = 256 << 10;

@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import java.util.Iterator;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
@@ -13,6 +12,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

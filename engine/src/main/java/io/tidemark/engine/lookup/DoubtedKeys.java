@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;

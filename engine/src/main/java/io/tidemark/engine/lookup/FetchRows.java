@@ -1,8 +1,8 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ReadBudget;
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;

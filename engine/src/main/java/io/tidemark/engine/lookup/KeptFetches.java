@@ -1,10 +1,10 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.format.schema.RowSize;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +41,10 @@ final class KeptFetches {
         List<Object[]> rows = kept.get(key);
         if (rows == null) {
             rows = readers.parquet().fetch(file.source(), columns, positions, room);
-            if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS && bytesFetched.addAndGet(rows.stream().mapToLong(RowSize::of).sum()) <= MOST_BYTES) {
+            if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS
+                    && bytesFetched.addAndGet(
+                                    rows.stream().mapToLong(RowSize::of).sum())
+                            <= MOST_BYTES) {
                 kept.put(key, rows);
             }
         }

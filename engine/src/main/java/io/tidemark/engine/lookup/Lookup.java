@@ -46,7 +46,9 @@ final class Lookup implements ReadAhead.Reads {
     static Iterator<Row> rows(
             TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
-                view.readers().scheduler(), fetcher.batchesAhead(), new Lookup(view, finder, fetcher, trace, after, limit));
+                view.readers().scheduler(),
+                fetcher.batchesAhead(),
+                new Lookup(view, finder, fetcher, trace, after, limit));
     }
 
     /** For a caller that has no use for the first row before the last, so each small batch would only cost a round trip. */

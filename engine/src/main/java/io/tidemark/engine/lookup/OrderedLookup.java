@@ -2,11 +2,8 @@ package io.tidemark.engine.lookup;
 
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the live rows that match a condition in the order of a sorted index, a window of entries at a time. */

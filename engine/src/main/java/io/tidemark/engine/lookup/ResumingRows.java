@@ -1,14 +1,14 @@
 package io.tidemark.engine.lookup;
 
-import java.time.Duration;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.core.NoRoomException;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.ReadBudget;
 import io.tidemark.core.ReadRoom;
-import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.Lookahead;
+import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,8 @@ final class ResumingRows extends Lookahead<Row> {
                     firstRefusalNanos = scheduler.nanoTime();
                 }
                 Duration patience = last == null ? PATIENCE_AT_FIRST : PATIENCE_ONCE_BEGUN;
-                if (refusal.code() != ErrorCode.UNAVAILABLE || scheduler.since(firstRefusalNanos).compareTo(patience) > 0) {
+                if (refusal.code() != ErrorCode.UNAVAILABLE
+                        || scheduler.since(firstRefusalNanos).compareTo(patience) > 0) {
                     throw refusal;
                 }
                 boolean wasFrugal = room.frugal();

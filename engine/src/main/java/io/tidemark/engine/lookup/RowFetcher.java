@@ -1,7 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Address;
@@ -22,10 +20,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,15 @@ final class RowFetcher {
             List<Column> wanted,
             ReadRoom answer,
             ReadTrace trace) {
-        this(view, fetches, spread, index.layout() == Layout.HASH ? index.columns() : List.of(), ranges, wanted, answer, trace);
+        this(
+                view,
+                fetches,
+                spread,
+                index.layout() == Layout.HASH ? index.columns() : List.of(),
+                ranges,
+                wanted,
+                answer,
+                trace);
     }
 
     /** For addresses that come from no index. */
@@ -125,7 +133,8 @@ final class RowFetcher {
     }
 
     private List<Row> fetch(List<Entry> entries, ReadRoom room) {
-        Map<Long, Row> live = fetch(entries.stream().mapToLong(Entry::address).sorted().toArray(), room)
+        Map<Long, Row> live = fetch(
+                        entries.stream().mapToLong(Entry::address).sorted().toArray(), room)
                 .stream()
                 .collect(Collectors.toMap(Row::address, row -> row));
         return entries.stream()
@@ -192,10 +201,10 @@ final class RowFetcher {
     boolean matches(long address) {
         DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
         try (ReadRoom room = answer.part()) {
-        // The row is most likely the answer, and this read is kept for that.
-        KeyBatch key =
-                keysOf(read(file, keyedColumns, new int[] {Address.position(address)}, room), keyedColumns, keyColumns);
-        return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
+            // The row is most likely the answer, and this read is kept for that.
+            KeyBatch key = keysOf(
+                    read(file, keyedColumns, new int[] {Address.position(address)}, room), keyedColumns, keyColumns);
+            return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Lookahead;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.TableView;
@@ -45,8 +45,12 @@ final class Scan implements ReadAhead.Reads {
         this.limited = limit < rows;
     }
 
-    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
-        return new ReadAhead(view.readers().scheduler(), answer.frugal() ? 0 : FILES_AHEAD, new Scan(view, columns, after, limit, answer, trace));
+    static Iterator<Row> rows(
+            TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
+        return new ReadAhead(
+                view.readers().scheduler(),
+                answer.frugal() ? 0 : FILES_AHEAD,
+                new Scan(view, columns, after, limit, answer, trace));
     }
 
     @Override

@@ -35,7 +35,8 @@ final class ShortScan implements ReadAhead.Reads {
         this.after = after;
     }
 
-    static Iterator<Row> rows(TableView view, List<Column> columns, long after, long limit, ReadRoom room, ReadTrace trace) {
+    static Iterator<Row> rows(
+            TableView view, List<Column> columns, long after, long limit, ReadRoom room, ReadTrace trace) {
         return new ReadAhead(
                 view.readers().scheduler(),
                 0,

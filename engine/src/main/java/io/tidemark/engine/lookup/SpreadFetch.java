@@ -1,10 +1,10 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.format.schema.RowSize;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +63,10 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
             }
         }
         scheduler
-                .map(List.copyOf(lines.entrySet()), lines.size(), line -> run(line.getKey(), line.getValue(), rows, room))
+                .map(
+                        List.copyOf(lines.entrySet()),
+                        lines.size(),
+                        line -> run(line.getKey(), line.getValue(), rows, room))
                 .forEach(failed -> failed.forEach(rows::remove));
         return rows;
     }
@@ -81,14 +84,15 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
                 continue;
             }
             try (ReadRoom pages = room.part()) {
-            pages.take(fetched.bytes().length);
-            Iterator<Object[]> values = fetched.rows(scheduler, line.columns(), pages);
-            for (Piece piece : some) {
-                List<Object[]> ofFile = rows.getOrDefault(piece.want().file().id(), List.of());
-                for (int row = piece.from(); row < piece.to(); row++) {
-                    ofFile.set(row, values.next());
-                    room.take(RowSize.of(ofFile.get(row)));
-                }
+                pages.take(fetched.bytes().length);
+                Iterator<Object[]> values = fetched.rows(scheduler, line.columns(), pages);
+                for (Piece piece : some) {
+                    List<Object[]> ofFile =
+                            rows.getOrDefault(piece.want().file().id(), List.of());
+                    for (int row = piece.from(); row < piece.to(); row++) {
+                        ofFile.set(row, values.next());
+                        room.take(RowSize.of(ofFile.get(row)));
+                    }
                 }
             }
         }

@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.Readers;
@@ -153,7 +153,7 @@ public final class TableReader {
             CompletableFuture<?> directories = readers.scheduler().start(() -> warmth.loadDirectories(state));
             readers.deletes().loadHeads(state.tail().log().shards());
             if (state.tail().keyCount() <= mostTailKeys) {
-                views.at(state, state.instant());
+                views.warm(state);
             }
             readers.scheduler().await(directories);
         } else if (source.loaded()) {
@@ -182,7 +182,8 @@ public final class TableReader {
         List<Column> columns = columns(state.schema(), options);
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
-        return new Answer(start, columns, options, trace, new ResumingRows(readers.scheduler(), recovery, query, state, start));
+        return new Answer(
+                start, columns, options, trace, new ResumingRows(readers.scheduler(), recovery, query, state, start));
     }
 
     private Iterator<Row> scanned(
@@ -230,7 +231,8 @@ public final class TableReader {
 
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query = (now, after, room) -> rows(question, now, after, options.limit(), fetches, room, trace);
+        ResumingRows.Query query =
+                (now, after, room) -> rows(question, now, after, options.limit(), fetches, room, trace);
         return new Answer(
                 question.start(),
                 question.columns(),
@@ -308,7 +310,13 @@ public final class TableReader {
     }
 
     private Iterator<Row> rows(
-            Question question, TableState state, PageToken place, long limit, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
+            Question question,
+            TableState state,
+            PageToken place,
+            long limit,
+            KeptFetches fetches,
+            ReadRoom room,
+            ReadTrace trace) {
         TableView view = views.at(state, question.start().instant());
         IndexSpec index = question.index();
         long after = place.lastAddress();
@@ -348,7 +356,8 @@ public final class TableReader {
     }
 
     private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
-        return new RowFetcher(view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace);
+        return new RowFetcher(
+                view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace);
     }
 
     private SpreadFetch spread() {
@@ -357,7 +366,13 @@ public final class TableReader {
     }
 
     private Iterator<Row> inIndexOrder(
-            Question question, TableView view, Entry after, long limit, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
+            Question question,
+            TableView view,
+            Entry after,
+            long limit,
+            KeptFetches fetches,
+            ReadRoom room,
+            ReadTrace trace) {
         Index index = ready(view.state().index(question.index().id()));
         boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
         if (covered) {

@@ -1,12 +1,15 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
@@ -15,9 +18,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes the views of one table on a server, and holds the tail that they share. */
 final class TableViews {
+    private static final Logger LOG = LoggerFactory.getLogger(TableViews.class);
+
     private final Readers readers;
     private final Fanout fanout;
     private final TableSource source;
@@ -32,12 +39,37 @@ final class TableViews {
         this.source = source;
         this.recovery = recovery;
         this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
-        this.tail = new RollingTail(tailLoader, context.scheduler());
         this.mostTailKeys = context.settings().tailHeapKeys();
+        // Half as much again as one table may have. A lower setting is meant for each table, and so leaves this alone.
+        long ofOne = Math.max(mostTailKeys, Settings.DEFAULT.tailHeapKeys());
+        this.tail = new RollingTail(
+                tailLoader, context.scheduler(), TailBudget.OF_PROCESS, Math.max(ofOne, ofOne + ofOne / 2));
     }
 
     /** The view has a newer state if settling has overtaken this one. */
     TableView at(TableState state, long instant) {
+        try {
+            return withTail(state, instant);
+        } catch (NoRoomException crowded) {
+            try {
+                return withTail(settled(state, instant, false), instant);
+            } catch (NoRoomException still) {
+                // Unlike the memory of reads, this does not come back in a moment, so the answer must not wait for it.
+                throw still.code().error(still.getMessage(), still);
+            }
+        }
+    }
+
+    /** Loads the tail before it is asked for, if there is room. */
+    void warm(TableState state) {
+        try {
+            withTail(state, state.instant());
+        } catch (NoRoomException crowded) {
+            LOG.debug("The tail of table '{}' is left to its readers", state.name(), crowded);
+        }
+    }
+
+    private TableView withTail(TableState state, long instant) {
         TableState first = state.tail().keyCount() > mostTailKeys ? settled(state, instant, false) : state;
         TableView view = TableView.of(readers, fanout, tail, mostTailKeys, first, instant);
         while (view == null) {

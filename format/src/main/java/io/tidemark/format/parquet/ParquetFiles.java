@@ -1,11 +1,11 @@
 package io.tidemark.format.parquet;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.footer.FileField;

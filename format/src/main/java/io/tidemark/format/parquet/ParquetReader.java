@@ -1,7 +1,7 @@
 package io.tidemark.format.parquet;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Allowance;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.parquet.read.KeyScan;

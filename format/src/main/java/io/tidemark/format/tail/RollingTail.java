@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ public final class RollingTail {
     /** Once a load from nothing has taken this long, other readers are better served by another server. */
     private static final Duration PATIENCE_WHEN_COLD = Duration.ofSeconds(2);
 
+    private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
+
     private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
 
     /** The keys of the commits in {@code (after, through]}, in write order. */
@@ -39,12 +42,23 @@ public final class RollingTail {
     private final TailLoader loader;
 
     private final Scheduler scheduler;
+    private final TailBudget budget;
+    private final long mostKeysOfAll;
     private final AtomicReference<Held> held = new AtomicReference<>(new Held(TailIndex.EMPTY, -1, -1));
     private final AtomicReference<@Nullable Extension> extending = new AtomicReference<>();
     private final AtomicBoolean merging = new AtomicBoolean();
     private volatile Floor floor = new Floor(-1, 0);
+    private volatile long usedNanos;
 
+    /** With no limit. */
     public RollingTail(TailLoader loader, Scheduler scheduler) {
+        this(loader, scheduler, new TailBudget(), Long.MAX_VALUE);
+    }
+
+    /** @param mostKeysOfAll of the tails that share the budget */
+    public RollingTail(TailLoader loader, Scheduler scheduler, TailBudget budget, long mostKeysOfAll) {
+        this.budget = budget;
+        this.mostKeysOfAll = mostKeysOfAll;
         this.loader = loader;
         this.scheduler = scheduler;
     }
@@ -52,12 +66,14 @@ public final class RollingTail {
     /**
      * A tail with at least the commits in {@code (settled, through]}. Null if some of them have been settled and let go,
      * so that the reader needs a newer state. Loading them again for each such reader would overwhelm the server.
+     * Throws {@link NoRoomException} if other tables' tails leave it no room.
      */
     public @Nullable TailIndex covering(long settled, long through, Commits commits) {
         release(settled);
         if (through <= settled) {
             return TailIndex.EMPTY;
         }
+        usedNanos = scheduler.nanoTime();
         while (true) {
             Held now = held();
             if (now.after() > settled) {
@@ -75,6 +91,8 @@ public final class RollingTail {
             try {
                 extend(settled, through, commits);
             } finally {
+                usedNanos = scheduler.nanoTime();
+                budget.set(this, current().keys());
                 extending.set(null);
                 mine.done().complete(null);
             }
@@ -112,8 +130,19 @@ public final class RollingTail {
         if (had >= through) {
             return;
         }
-        List<TailSegment> added =
-                loader.load(commits.between(Math.max(had, settled), through)).segments();
+        List<PartKeys> parts = commits.between(Math.max(had, settled), through);
+        long kept = had < settled ? 0 : before.tail().keys();
+        if (!budget.grow(
+                this,
+                kept + parts.stream().mapToLong(part -> part.keys().count()).sum(),
+                mostKeysOfAll)) {
+            forget();
+            throw new NoRoomException(
+                    ErrorCode.UNAVAILABLE,
+                    "The written keys of several tables wait to be settled, and this server has no room for this table's."
+                            + " Check that there are workers, and repeat the request.");
+        }
+        List<TailSegment> added = loader.load(parts).segments();
         held.updateAndGet(now -> {
             List<TailSegment> segments =
                     new ArrayList<>(had < settled ? List.of() : now.tail().segments());
@@ -125,11 +154,36 @@ public final class RollingTail {
         });
     }
 
+    boolean growing() {
+        return extending.get() != null;
+    }
+
+    boolean idle() {
+        return scheduler.since(usedNanos).compareTo(IDLE_AFTER) >= 0;
+    }
+
+    /** Lets go of all its keys, unless more are being loaded: those would then pass for the whole tail. */
+    boolean tryForget() {
+        Extension pause = new Extension(new CompletableFuture<>(), scheduler.nanoTime(), false);
+        if (!extending.compareAndSet(null, pause)) {
+            return false;
+        }
+        forget();
+        extending.set(null);
+        pause.done().complete(null);
+        return true;
+    }
+
+    private void forget() {
+        held.updateAndGet(now -> new Held(TailIndex.EMPTY, now.after(), Math.min(now.after(), now.through())));
+    }
+
     private void release(long settled) {
         Floor seen = floor;
         if (seen.instant() > held().after()) {
             if (scheduler.since(seen.seenAtNanos()).compareTo(GRACE) >= 0) {
                 held.updateAndGet(now -> withoutSettled(now, seen.instant()));
+                budget.shrink(this);
             }
         } else if (settled > seen.instant()) {
             floor = new Floor(settled, scheduler.nanoTime());

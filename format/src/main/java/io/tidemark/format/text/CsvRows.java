@@ -9,6 +9,7 @@ import io.tidemark.format.schema.Values;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,13 @@ final class CsvRows extends Lookahead<Object[]> {
     private final CsvLines lines;
     private final List<Column> columns;
     private final CsvOptions options;
+    private final LongConsumer built;
     private final int[] positions;
     private final GuardedLines guards;
     private boolean allQuoted;
 
-    CsvRows(InputStream input, List<Column> columns, CsvOptions options) {
+    CsvRows(InputStream input, List<Column> columns, CsvOptions options, LongConsumer built) {
+        this.built = built;
         this.lines = new CsvLines(input, options.charset());
         this.columns = columns;
         this.options = options;
@@ -60,7 +63,7 @@ final class CsvRows extends Lookahead<Object[]> {
                     return rowOf(line.cells(), guards.isGuarded(line));
                 }
             } catch (TidemarkException e) {
-                throw InputErrors.atLine(line.number(), e.getMessage());
+                throw e.code() == ErrorCode.INVALID ? InputErrors.atLine(line.number(), e.getMessage()) : e;
             }
         }
         return null;
@@ -136,6 +139,6 @@ final class CsvRows extends Lookahead<Object[]> {
                     "In a file with semicolons, '" + text + "' could be thousands or a fraction. Write "
                             + text.replace(".", "") + " or " + text + "0, or save the file with commas.");
         }
-        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text);
+        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text, built);
     }
 }

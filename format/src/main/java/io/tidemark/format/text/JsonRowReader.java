@@ -6,13 +6,20 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Reads rows that are JSON objects by column name. */
 public final class JsonRowReader {
     private final List<Column> columns;
     private final ColumnNames names;
+    private final LongConsumer built;
 
     public JsonRowReader(List<Column> columns) {
+        this(columns, JsonValues.UNMETERED);
+    }
+
+    JsonRowReader(List<Column> columns, LongConsumer built) {
+        this.built = built;
         this.columns = columns;
         this.names = new ColumnNames(columns);
     }
@@ -22,6 +29,6 @@ public final class JsonRowReader {
         if (json.currentToken() != JsonToken.START_OBJECT) {
             throw ErrorCode.INVALID.error("A row must be a JSON object, but this is " + JsonValues.describe(json));
         }
-        return JsonValues.readObject(columns, names, json);
+        return JsonValues.readObject(columns, names, json, built);
     }
 }

@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,18 @@ public final class JsonValues {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
+    static final LongConsumer UNMETERED = bytes -> {};
+
+    private static final int LIST_BYTES = 56;
+    private static final int MAP_BYTES = 112;
+    private static final int FIELD_BYTES = 48;
+
     private JsonValues() {}
 
     public static @Nullable Object parse(Type type, JsonNode json) {
         try (JsonParser parser = json.traverse()) {
             parser.nextToken();
-            return read(type, parser);
+            return read(type, parser, UNMETERED);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -54,25 +61,29 @@ public final class JsonValues {
         }
     }
 
-    /** Reads the value at the parser's current token. */
-    public static @Nullable Object read(Type type, JsonParser json) throws IOException {
+    /** Reads the value at the parser's current token. {@code built} is told the bytes of each list, map and struct. */
+    private static @Nullable Object read(Type type, JsonParser json, LongConsumer built) throws IOException {
         JsonToken token = json.currentToken();
         if (token == JsonToken.VALUE_NULL) {
             return null;
         }
         if (type instanceof Type.ListOf list && token == JsonToken.START_ARRAY) {
+            built.accept(LIST_BYTES);
             List<@Nullable Object> elements = new ArrayList<>();
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(readField(list.element(), json));
+                elements.add(readField(list.element(), json, built));
             }
             return elements;
         }
         if (type instanceof Type.MapOf map
                 && token == (map.key().type().nested() ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
-            return readMap(map, json);
+            built.accept(MAP_BYTES);
+            return readMap(map, json, built);
         }
         if (type instanceof Type.Struct struct && token == JsonToken.START_OBJECT) {
-            Object[] values = readObject(struct.fields(), new ColumnNames(struct.fields()), json);
+            // It has every field, however few the text gives.
+            built.accept(MAP_BYTES + (long) FIELD_BYTES * struct.fields().size());
+            Object[] values = readObject(struct.fields(), new ColumnNames(struct.fields()), json, built);
             Map<String, @Nullable Object> fields = new LinkedHashMap<>();
             for (int i = 0; i < values.length; i++) {
                 fields.put(struct.fields().get(i).name(), values[i]);
@@ -139,14 +150,14 @@ public final class JsonValues {
         return text.toString();
     }
 
-    static @Nullable Object parseCell(Type type, String text) {
+    static @Nullable Object parseCell(Type type, String text, LongConsumer built) {
         if (!type.nested()) {
             return parseFlat(type, text);
         }
         String invalid = "Invalid " + Types.name(type) + " '" + Values.abbreviate(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
             json.nextToken();
-            Object value = read(type, json);
+            Object value = read(type, json, built);
             if (json.nextToken() != null) {
                 throw ErrorCode.INVALID.error(invalid);
             }
@@ -156,13 +167,14 @@ public final class JsonValues {
         }
     }
 
-    static Object[] readObject(List<Column> columns, ColumnNames names, JsonParser json) throws IOException {
+    static Object[] readObject(List<Column> columns, ColumnNames names, JsonParser json, LongConsumer built)
+            throws IOException {
         Object[] values = new Object[columns.size()];
         BitSet seen = new BitSet(values.length);
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             int position = names.claim(name, seen);
             json.nextToken();
-            values[position] = readField(columns.get(position), json);
+            values[position] = readField(columns.get(position), json, built);
         }
         names.requireAll(seen);
         return values;
@@ -177,9 +189,9 @@ public final class JsonValues {
         };
     }
 
-    private static @Nullable Object readField(Column column, JsonParser json) throws IOException {
+    private static @Nullable Object readField(Column column, JsonParser json, LongConsumer built) throws IOException {
         try {
-            Object value = read(column.type(), json);
+            Object value = read(column.type(), json, built);
             if (value == null && column.required()) {
                 throw ErrorCode.INVALID.error("A value is required");
             }
@@ -189,7 +201,7 @@ public final class JsonValues {
         }
     }
 
-    private static Map<?, ?> readMap(Type.MapOf map, JsonParser json) throws IOException {
+    private static Map<?, ?> readMap(Type.MapOf map, JsonParser json, LongConsumer built) throws IOException {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
         boolean pairs = map.key().type().nested();
         while (!json.nextToken().isStructEnd()) {
@@ -198,13 +210,14 @@ public final class JsonValues {
                             || json.nextToken().isStructEnd())) {
                 throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
             }
-            Object key =
-                    pairs ? readField(map.key(), json) : Values.parse(map.key().type(), json.currentName());
+            Object key = pairs
+                    ? readField(map.key(), json, built)
+                    : Values.parse(map.key().type(), json.currentName());
             if (entries.containsKey(key)) {
                 throw ErrorCode.INVALID.error("Invalid map: the key '" + key + "' is given twice");
             }
             json.nextToken();
-            entries.put(key, readField(map.value(), json));
+            entries.put(key, readField(map.value(), json, built));
             if (pairs && json.nextToken() != JsonToken.END_ARRAY) {
                 throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
             }

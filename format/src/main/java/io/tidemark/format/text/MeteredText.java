@@ -7,25 +7,23 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Charges an allowance for the longest row of a text file while it is being read, since a row may never end. */
-public final class MeteredText extends FilterInputStream {
+final class MeteredText extends FilterInputStream {
     /** A JSON list of small numbers comes close. */
     private static final int MEMORY_PER_BYTE = 12;
 
     private final HighWater memory;
     private long rowBytes;
 
-    public MeteredText(InputStream text, Allowance allowance) {
+    MeteredText(InputStream text, Allowance allowance) {
         super(text);
         this.memory = new HighWater(allowance);
     }
 
     /** The rows that a parser finds in this text. */
-    public Iterator<Object[]> rows(Function<InputStream, Iterator<Object[]>> parser) {
-        Iterator<Object[]> parsed = parser.apply(this);
+    Iterator<Object[]> rows(Iterator<Object[]> parsed) {
         return new Lookahead<>() {
             @Override
             protected Object @Nullable [] read() {
@@ -38,8 +36,13 @@ public final class MeteredText extends FilterInputStream {
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
         int count = super.read(target, offset, length);
-        rowBytes += Math.max(0, count);
-        memory.reach(MEMORY_PER_BYTE * rowBytes);
+        charge((long) MEMORY_PER_BYTE * Math.max(0, count));
         return count;
+    }
+
+    /** Adds to the row that is being read. */
+    void charge(long bytes) {
+        rowBytes += bytes;
+        memory.reach(rowBytes);
     }
 }

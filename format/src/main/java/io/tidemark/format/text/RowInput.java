@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,21 @@ public final class RowInput {
 
     /** Text streams through. Parquet, whose footer comes last, is held in memory. */
     public Iterator<Object[]> read(MediaType type, InputStream input, List<Column> columns, CsvOptions options) {
+        return read(type, input, columns, options, JsonValues.UNMETERED);
+    }
+
+    /** Charges the allowance for the largest row while it is being read. */
+    public Iterator<Object[]> readText(
+            MediaType type, InputStream input, List<Column> columns, CsvOptions options, Allowance memory) {
+        MeteredText text = new MeteredText(input, memory);
+        return text.rows(read(type, text, columns, options, text::charge));
+    }
+
+    private Iterator<Object[]> read(
+            MediaType type, InputStream input, List<Column> columns, CsvOptions options, LongConsumer built) {
         return switch (type) {
-            case CSV -> new CsvRows(input, columns, options);
-            case JSON, JSON_LINES -> new JsonLines<>(input, options.charset(), new JsonRowReader(columns)::read);
+            case CSV -> new CsvRows(input, columns, options, built);
+            case JSON, JSON_LINES -> new JsonLines<>(input, options.charset(), new JsonRowReader(columns, built)::read);
             case PARQUET -> readParquet(buffered(input), UPLOAD, columns);
         };
     }

@@ -1,5 +1,6 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.NoRoomException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,6 +72,32 @@ class TailSearchTest {
                 check(probe == 0 ? tail.withFilter(Strides.UNBROKEN) : tail, randomKey(random), after, through);
             }
         }
+    }
+
+    @Test
+    void theLargestTailMakesWayAndIsWholeWhenItHasRoomAgain() {
+        int keys = TailBudget.FREE_KEYS;
+        for (long instant = 1; instant <= 4; instant++) {
+            String prefix = instant + "-";
+            write(instant, 0, IntStream.range(0, keys).mapToObj(i -> prefix + i).toList());
+        }
+        TailBudget budget = new TailBudget();
+        RollingTail large = new RollingTail(loader, scheduler, budget, 4L * keys);
+        RollingTail small = new RollingTail(loader, scheduler, budget, 4L * keys);
+        large.covering(0, 3, this::between);
+        small.covering(0, 1, this::between);
+        assertThat(large.current().keys()).isEqualTo(3L * keys);
+
+        check(small.covering(0, 2, this::between), "2-7", WriteOrder.endOf(0), 2);
+        assertThat(large.current().keys()).isZero();
+
+        // A tail that had been idle by now would make way instead.
+        RollingTail.Commits whileSmallIsRead = (after, through) -> {
+            small.covering(0, 2, this::between);
+            return between(after, through);
+        };
+        assertThatThrownBy(() -> large.covering(0, 3, whileSmallIsRead)).isInstanceOf(NoRoomException.class);
+        check(large.covering(0, 2, this::between), "1-7", WriteOrder.endOf(0), 2);
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
-import io.tidemark.format.text.MeteredText;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Pool;
@@ -49,8 +48,7 @@ final class PartUpload implements Allowance {
                     exchange.body(),
                     (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
         }
-        return write.apply(new MeteredText(exchange.body(), this)
-                .rows(text -> input.read(format, text, columns, CsvOptions.ofHeader(contentType))));
+        return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
     }
 
     @Override

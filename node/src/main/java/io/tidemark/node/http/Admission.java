@@ -36,7 +36,7 @@ final class Admission {
     }
 
     /** @param cut closes the request's connection */
-    Ticket admit(Lane lane, Runnable cut) {
+    Ticket admit(Lane lane, String path, Runnable cut) {
         Places places = Objects.requireNonNull(lanes.get(lane));
         try {
             if (!places.free().tryAcquire()
@@ -47,7 +47,7 @@ final class Admission {
         } catch (InterruptedException e) {
             throw stopping(e);
         }
-        Ticket ticket = new Ticket(lane, places, cut);
+        Ticket ticket = new Ticket(lane, lane.poolOfBody(path), places, cut);
         places.holders().add(ticket);
         return ticket;
     }
@@ -83,13 +83,15 @@ final class Admission {
         final ClientPace pace = new ClientPace();
 
         private final Lane lane;
+        private final Pool bodies;
         private final Places places;
         private final Runnable cut;
 
         /** By pool, including what has since been moved to the slow clients'. */
         private final long[] granted = new long[Pool.values().length];
 
-        private Ticket(Lane lane, Places places, Runnable cut) {
+        private Ticket(Lane lane, Pool bodies, Places places, Runnable cut) {
+            this.bodies = bodies;
             this.lane = lane;
             this.places = places;
             this.cut = cut;
@@ -101,7 +103,20 @@ final class Admission {
                 throw ErrorCode.TOO_LARGE.error("The request's body is over the limit of " + lane.maxBodyBytes()
                         + " bytes. Split it into several requests.");
             }
-            reserve(Pool.BODIES, lane.memoryFor(bytes), PATIENCE);
+            reserve(bodies, lane.memoryFor(bytes), PATIENCE);
+        }
+
+        /** Makes room for what the whole body turns into. */
+        void allowParsing(byte[] body) {
+            long bytes = lane.takesJson() ? JsonSize.inHeap(body) : 0;
+            long most = sizeOf(bodies) + sizeOf(Pool.HUGE_BODIES);
+            if (bytes > most) {
+                throw ErrorCode.TOO_LARGE.error("The request's body has too many values: it would take " + (bytes >> 20)
+                        + " MiB of memory, and this server has " + (most >> 20)
+                        + " for it. Split it into several requests, or give the servers more memory.");
+            }
+            reserve(bodies, bytes, PATIENCE);
+            reserve(Pool.HUGE_BODIES, bytes - sizeOf(bodies), PATIENCE);
         }
 
         long sizeOf(Pool pool) {

@@ -108,7 +108,8 @@ final class Dispatcher extends Handler.Abstract {
             throws IOException {
         Route route = match.route();
         visit.require(route.access());
-        try (Admission.Ticket ticket = admission.admit(route.lane(), () -> ClientConnection.cut(request))) {
+        try (Admission.Ticket ticket =
+                admission.admit(route.lane(), Request.getPathInContext(request), () -> ClientConnection.cut(request))) {
             ticket.allowBody(request.getLength());
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
             ReplyBody reply = new ReplyBody(response, ticket.pace);

@@ -134,9 +134,12 @@ public final class Exchange {
         return body;
     }
 
+    /** Also claims the heap that parsing them takes. */
     public byte[] bodyBytes() {
         try {
-            return body.readAllBytes();
+            byte[] bytes = body.readAllBytes();
+            ticket.allowParsing(bytes);
+            return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,7 @@
 package io.tidemark.node.http;
 
+import java.util.regex.Pattern;
+
 /** A kind of request, with limits of its own, so that a flood of one kind cannot crowd out the others. */
 public enum Lane {
     /** Health, metrics and the status page's files. */
@@ -19,6 +21,9 @@ public enum Lane {
     /** Requests that read a whole table. */
     SCAN(128, 1L << 20, 8);
 
+    /** One route serves all that Iceberg clients ask, reads and commits alike. */
+    private static final Pattern PLANNING = Pattern.compile(".*/tables/[^/]+/(plan|tasks)");
+
     private final int maxConcurrent;
     private final long maxBodyBytes;
     private final int memoryPerBodyByte;
@@ -35,6 +40,18 @@ public enum Lane {
 
     public long maxBodyBytes() {
         return maxBodyBytes;
+    }
+
+    Pool poolOfBody(String path) {
+        return this == LOOKUP
+                        || this == SCAN
+                        || (this == CATALOG && PLANNING.matcher(path).matches())
+                ? Pool.READ_BODIES
+                : Pool.BODIES;
+    }
+
+    boolean takesJson() {
+        return memoryPerBodyByte > 0;
     }
 
     /** An estimate of the heap that handling such a body takes.  */

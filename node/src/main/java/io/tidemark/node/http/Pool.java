@@ -2,7 +2,12 @@ package io.tidemark.node.http;
 
 /** The shares of the heap that requests draw on. They are apart so that no kind of work starves another. */
 public enum Pool {
+    /** The bodies of commits, and of other requests that change something. */
     BODIES(1),
+    /** The bodies of lookups and plans, which are held until the answer ends. */
+    READ_BODIES(1),
+    /** What a body, once parsed, takes beyond the whole of its own pool. */
+    HUGE_BODIES(4),
     /** Uploads, for what they decode to. */
     PARTS(4),
     /** Lookups that may read much of an index, until they end or prove large. */

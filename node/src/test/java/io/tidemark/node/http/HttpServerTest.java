@@ -95,6 +95,9 @@ class HttpServerTest {
                     exchange.reserveMemory(Pool.LARGE_READS, 10L * MEMORY_BUDGET);
                     return hold();
                 }),
+                Route.json("POST", "/many", Lane.LOOKUP, _ -> hold()),
+                Route.json("POST", "/iceberg/tables/t/plan", Lane.CATALOG, _ -> hold()),
+                Route.json("POST", "/iceberg/tables/plan", Lane.CATALOG, exchange -> exchange.bodyBytes().length),
                 Route.json("POST", "/upload", Lane.COMMIT, _ -> hold()),
                 Route.of("GET", "/stream", Lane.SCAN, exchange -> {
                     exchange.reserveMemory(Pool.LARGE_READS, MEMORY_BUDGET / 4);
@@ -220,6 +223,17 @@ class HttpServerTest {
         release.complete(true);
         assertThat(first.join().statusCode()).isEqualTo(200);
         assertThat(post("/upload", large).statusCode()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/many", "/iceberg/tables/t/plan"})
+    void theBodyOfALargeReadHoldsUpNoCommit(String path) throws Exception {
+        CompletableFuture<HttpResponse<String>> read = start(path, "x".repeat(MIB));
+        entered.acquire();
+        assertThat(post("/sink", "x".repeat(MIB)).statusCode()).isEqualTo(200);
+        assertThat(post("/iceberg/tables/plan", "x".repeat(MIB / 8)).statusCode()).isEqualTo(200);
+        release.complete(true);
+        assertThat(read.join().statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.tidemark.format.parquet.read;
 
-import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Allowance;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
