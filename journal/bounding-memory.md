@@ -27,7 +27,7 @@ An imported file can inflate too, in a scan, a build or a compaction. Those read
 abandoned iterator is simply collected. A budget carried by the request's threads would have let one request's refusal fail a
 cached load that others share. So `HeapRoom` asks the JVM. A reader that has passed 48 MiB must find room in the heap, after a
 collection if need be. Usual files never get that far. It is a weaker promise than a budget: many readers that each stay under
-48 MiB are not counted.
+48 MiB are not counted. Scans and lookups have since got a [budget](one-lookup-killed-every-server.md) as well.
 
 ## Long keys
 
@@ -61,7 +61,9 @@ already begun waits its turn. Small parts, small commits and point lookups draw 
 | A quarter | What uploads decode to: pages, rows, keys and index entries. A large upload is stored as up to 256 files, each written in a twentieth of the heap or 256 MiB. One whose pages or rows alone need more than the share gets 413. |
 | An eighth | Counts, and lookups of more than 16 values or of a range |
 | An eighth | Scans and large answers |
-| A sixteenth | Other large bodies |
+| A sixteenth | The bodies of lookups and plans |
+| A sixteenth | Other large bodies, such as those of commits |
+| A quarter | What a parsed body takes beyond the whole of its sixteenth |
 | An eighth | Requests that wait for their clients, and whose memory others want |
 
 If that last share is full, or a kind of request has no place left, the server cuts off the client that has stalled longest.

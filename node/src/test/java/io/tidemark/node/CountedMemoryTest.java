@@ -68,13 +68,12 @@ class CountedMemoryTest {
         String report = "x".repeat(MIB / 2);
         // The first rows are small, so that the batches have grown when they meet the others.
         table.importFiles(IntStream.range(0, 150)
-                        .mapToObj(file -> file(
-                                "report" + file,
-                                10,
-                                row -> new Object[] {10L * file + row, file < 70 ? "short" : report}))
+                        .mapToObj(file -> file("report" + file, 10, row ->
+                                new Object[] {10L * file + row, file < 70 ? "short" : report}))
                         .toArray(Path[]::new))
                 .ok();
-        table.post("/indexes", "{'name': 'id', 'columns': ['id'], 'layout': 'sorted'}").ok();
+        table.post("/indexes", "{'name': 'id', 'columns': ['id'], 'layout': 'sorted'}")
+                .ok();
         table.awaitOutcome("id");
 
         for (String order : List.of("address", "index")) {
@@ -84,7 +83,9 @@ class CountedMemoryTest {
                                     .POST(HttpRequest.BodyPublishers.ofString(
                                             "{\"from\": 0, \"order\": \"" + order + "\"}")))
                     .body()) {
-                assertThat(lines.skip(1).map(line -> line.replace(report, "long")).toList())
+                assertThat(lines.skip(1)
+                                .map(line -> line.replace(report, "long"))
+                                .toList())
                         .isEqualTo(IntStream.range(0, 1500)
                                 .mapToObj(id -> id + (id < 700 ? ",short" : ",long"))
                                 .toList());
@@ -95,7 +96,8 @@ class CountedMemoryTest {
     @Test
     void scansAtOnceOfLargePagesAreWholeOrTurnedAway() {
         Api table = server.createTable("pages", "", "id long", "text string");
-        table.importFiles(file("page", 1, _ -> new Object[] {1L, "x".repeat(12 * MIB)})).ok();
+        table.importFiles(file("page", 1, _ -> new Object[] {1L, "x".repeat(12 * MIB)}))
+                .ok();
 
         try (SystemScheduler threads = new SystemScheduler()) {
             assertThat(threads.map(Collections.nCopies(40, "pages/rows"), 40, path -> {
@@ -112,11 +114,15 @@ class CountedMemoryTest {
     void aScanReadsNoFilesAheadThatItHasNoRoomFor() {
         Api table = server.createTable("ahead", "", "id long", "text string");
         table.importFiles(IntStream.range(0, 6)
-                        .mapToObj(file -> file("ahead" + file, 1, _ -> new Object[] {(long) file, "x".repeat(20 * MIB)}))
+                        .mapToObj(file ->
+                                file("ahead" + file, 1, _ -> new Object[] {(long) file, "x".repeat(20 * MIB)}))
                         .toArray(Path[]::new))
                 .ok();
 
-        assertThat(csv("ahead/rows", HttpRequest.newBuilder()).body().map(line -> line.substring(0, 2)).toList())
+        assertThat(csv("ahead/rows", HttpRequest.newBuilder())
+                        .body()
+                        .map(line -> line.substring(0, 2))
+                        .toList())
                 .containsExactly("id", "0,", "1,", "2,", "3,", "4,", "5,");
     }
 
@@ -134,10 +140,12 @@ class CountedMemoryTest {
 
     @Test
     void aListOfStructsThatLeaveTheirFieldsOutIsRefused() {
-        String fields = IntStream.range(0, 40).mapToObj(i -> "f" + i + ":string").collect(Collectors.joining(","));
+        String fields =
+                IntStream.range(0, 40).mapToObj(i -> "f" + i + ":string").collect(Collectors.joining(","));
         Api table = server.createTable("sparse", "", "events list<struct<" + fields + ">>");
         IntFunction<String> events = count -> "[" + "{},".repeat(count) + "{}]";
-        IntFunction<byte[]> json = count -> ("{\"events\": " + events.apply(count) + "}\n").getBytes(StandardCharsets.UTF_8);
+        IntFunction<byte[]> json =
+                count -> ("{\"events\": " + events.apply(count) + "}\n").getBytes(StandardCharsets.UTF_8);
 
         table.upload("rows", "application/x-ndjson", json.apply(600_000)).fails(413, "too_large");
         table.upload("rows", "events\n\"" + events.apply(600_000) + "\"\n").fails(413, "too_large");

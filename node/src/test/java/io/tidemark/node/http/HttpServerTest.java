@@ -231,7 +231,8 @@ class HttpServerTest {
         CompletableFuture<HttpResponse<String>> read = start(path, "x".repeat(MIB));
         entered.acquire();
         assertThat(post("/sink", "x".repeat(MIB)).statusCode()).isEqualTo(200);
-        assertThat(post("/iceberg/tables/plan", "x".repeat(MIB / 8)).statusCode()).isEqualTo(200);
+        assertThat(post("/iceberg/tables/plan", "x".repeat(MIB / 8)).statusCode())
+                .isEqualTo(200);
         release.complete(true);
         assertThat(read.join().statusCode()).isEqualTo(200);
     }
