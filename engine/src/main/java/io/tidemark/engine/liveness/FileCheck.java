@@ -21,12 +21,14 @@ public final class FileCheck {
     private record Doubt(long instant, KeyDigest killer) {}
 
     private final DataFile file;
-    private final DeletionVector folded;
     private final long instant;
     private final @Nullable TailSearch tail;
     private final long settledThrough;
 
-    private final DeletionVector.Builder found = new DeletionVector.Builder();
+    /** The file's own vector, and what has been {@linkplain #pack packed} into it. */
+    private DeletionVector folded;
+
+    private DeletionVector.Builder found = new DeletionVector.Builder();
     private final NavigableMap<Integer, List<Doubt>> doubts = new TreeMap<>();
     private final List<TailHit> hits = new ArrayList<>();
     private final List<Integer> hitPositions = new ArrayList<>();
@@ -118,6 +120,18 @@ public final class FileCheck {
         }
         hits.clear();
         hitPositions.clear();
+    }
+
+    /** Once every row in doubt has been offered. */
+    void endDoubts() {
+        doubts.clear();
+    }
+
+    /** Brings the deletes found so far down to 12 bytes each. Sorting them all at the end would take several times that. */
+    void pack() {
+        folded = vector();
+        found = new DeletionVector.Builder();
+        built = null;
     }
 
     DeletionVector vector() {

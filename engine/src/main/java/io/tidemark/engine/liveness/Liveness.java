@@ -13,13 +13,15 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -82,7 +84,8 @@ public final class Liveness {
 
     /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
     public List<FileCheck> check(List<DataFile> files, long[] addresses) {
-        return check(files, shards -> readers.deletes().of(shards, addresses));
+        List<DeleteLogShard> shards = shardsFor(files);
+        return check(files, shards, () -> readers.deletes().of(shards, addresses));
     }
 
     /** Checks ascending positions of a settled file, and reads the keys of those in doubt. */
@@ -119,7 +122,29 @@ public final class Liveness {
 
     /** @param firstSay may {@linkplain FileCheck#decide decide} doubts in some cheaper way */
     public List<DeletionVector> vectors(List<DataFile> files, Consumer<List<FileCheck>> firstSay) {
-        List<FileCheck> checks = check(files, shards -> readers.deletes().in(shards, LoggedDeletes.addressesOf(files)));
+        List<DeleteLogShard> shards = shardsFor(files);
+        Deque<Supplier<DigestRows>> stretches = new ArrayDeque<>();
+        List<FileCheck> checks = check(files, shards, () -> {
+            stretches.addAll(readers.deletes().inStretches(shards, LoggedDeletes.addressesOf(files), GROUP_ROWS));
+            return stretches.remove().get();
+        });
+        // One file may have any number of deletes, so the doubts of each stretch end before the next is read.
+        for (Supplier<DigestRows> next : stretches) {
+            firstSay.accept(checks);
+            readers.scheduler()
+                    .map(
+                            checks.stream()
+                                    .filter(check -> check.inDoubt().length > 0)
+                                    .toList(),
+                            PARALLEL_FILES,
+                            check -> {
+                                readers.scheduler().betweenSteps();
+                                offerDoubted(check).endDoubts();
+                                return check;
+                            });
+            checks.forEach(FileCheck::pack);
+            addLogged(checks, next.get());
+        }
         firstSay.accept(checks);
         int done = 0;
         int hits = 0;
@@ -150,15 +175,18 @@ public final class Liveness {
         return Groups.packed(files, file -> (double) file.rows() / GROUP_ROWS);
     }
 
-    private List<FileCheck> check(List<DataFile> files, Function<List<DeleteLogShard>, DigestRows> findDeletes) {
+    private List<DeleteLogShard> shardsFor(List<DataFile> files) {
         long foldedThrough =
                 files.stream().mapToLong(DataFile::foldedThrough).min().orElse(Long.MAX_VALUE);
-        List<DeleteLogShard> shards = DeleteLogRun.shardsOf(
+        return DeleteLogRun.shardsOf(
                 log.runs().stream().filter(run -> run.through() > foldedThrough).toList());
+    }
+
+    private List<FileCheck> check(List<DataFile> files, List<DeleteLogShard> shards, Supplier<DigestRows> findDeletes) {
         CompletableFuture<List<DeletionVector>> reading = shards.isEmpty() || readers.hasVectorsOf(files)
                 ? CompletableFuture.completedFuture(readers.vectorsOf(files))
                 : readers.scheduler().fork(() -> readers.vectorsOf(files));
-        DigestRows deletes = findDeletes.apply(shards);
+        DigestRows deletes = findDeletes.get();
         Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
         List<FileCheck> checks = files.stream()
                 .map(file -> new FileCheck(
@@ -168,20 +196,31 @@ public final class Liveness {
                         unsettled(file) ? search : null,
                         tail.settledThrough().applyAsLong(file)))
                 .toList();
-        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
+        addLogged(checks, deletes);
+        return checks;
+    }
+
+    private static void addLogged(List<FileCheck> checks, DigestRows deletes) {
+        long[] ids = checks.stream().mapToLong(check -> check.file().id()).toArray();
         for (int delete = 0; delete < deletes.size(); delete++) {
             checks.get(Arrays.binarySearch(ids, Address.fileId(deletes.key(delete))))
                     .addLogged(Address.position(deletes.key(delete)), deletes.value(delete), deletes.digest(delete));
         }
-        return checks;
     }
 
     private FileCheck offerDoubted(FileCheck check) {
         int[] positions = check.inDoubt();
         if (positions.length > check.file().rows() / ROWS_PER_FETCH + 1) {
-            return offerAll(check);
-        }
-        if (positions.length > 0) {
+            int[] rowsBefore = {positions[0]};
+            readers.parquet()
+                    .open(check.file().source())
+                    .keys(keyColumns)
+                    .run(positions[0], positions[positions.length - 1] + 1, batch -> {
+                        readers.scheduler().giveWay();
+                        check.offer(rowsBefore[0], batch, _ -> false);
+                        rowsBefore[0] += batch.count();
+                    });
+        } else if (positions.length > 0) {
             KeyEncoder encoder = new KeyEncoder(keyColumns);
             List<Object[]> rows = readers.parquet().open(check.file().source()).fetch(keyColumns, positions);
             for (int i = 0; i < positions.length; i++) {
@@ -200,6 +239,7 @@ public final class Liveness {
             rowsBefore[0] += batch.count();
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirm(List.of(check));
+                check.pack();
             }
         });
         return check;

@@ -24,6 +24,9 @@ record DoubtedKeys(TableView view, SpreadFetch spread) {
     private static final int BYTES_PER_DIGEST = 96;
     private static final double KEYS_PER_BATCH = 1 << 16;
 
+    /** The digests of more would take too much memory, and reading the file's keys in a row costs less. */
+    private static final int MOST_KEYS_OF_FILE = 1 << 18;
+
     private record DigestsKey(ParquetSource origin, List<Column> columns) implements CacheKey {}
 
     /** @param digests by position, of those keys in doubt that have been read */
@@ -33,6 +36,7 @@ record DoubtedKeys(TableView view, SpreadFetch spread) {
     void decide(List<FileCheck> checks) {
         List<Doubted> files = checks.stream()
                 .filter(check -> !check.unsettled() && check.inDoubt().length > 0)
+                .filter(check -> check.inDoubt().length <= MOST_KEYS_OF_FILE)
                 .map(this::withKnownDigests)
                 .toList();
         for (List<Doubted> batch : Groups.packed(files, file -> file.unread.positions().length / KEYS_PER_BATCH)) {

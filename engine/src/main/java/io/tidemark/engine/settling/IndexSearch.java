@@ -12,6 +12,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,8 @@ import java.util.stream.IntStream;
 final class IndexSearch {
     /** Probes mostly wait for the disk. */
     private static final int PARALLEL_STEPS = 8;
+
+    private static final int MOST_HELD_BY_STEP = 1 << 12;
 
     /** Some of the distinct hashes, with the number of each. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -43,6 +48,8 @@ final class IndexSearch {
     private final long[] floors;
 
     private final int[] hits;
+    private final AtomicReference<CompletableFuture<Boolean>> lastToLog =
+            new AtomicReference<>(CompletableFuture.completedFuture(true));
 
     IndexSearch(NodeContext node, WriteWindow window, HashRange kept, DigestRows writes, HotKeys hot) {
         this.node = node;
@@ -71,11 +78,9 @@ final class IndexSearch {
                 .flatMap(List::stream)
                 .toList();
         for (List<Step> some : Groups.ofSize(steps, 32 * PARALLEL_STEPS)) {
-            for (DigestRows found : node.scheduler().map(some, PARALLEL_STEPS, this::take)) {
-                for (int delete = 0; delete < found.size(); delete++) {
-                    deletes.add(found.key(delete), found.value(delete), found.digest(delete));
-                }
-            }
+            node.scheduler()
+                    .map(some, PARALLEL_STEPS, step -> take(step, deletes))
+                    .forEach(found -> log(found, deletes));
         }
         noteHotKeys();
     }
@@ -148,7 +153,22 @@ final class IndexSearch {
                         .toList();
     }
 
-    private DigestRows take(Step step) {
+    /** Steps take turns, since the writer is not safe to share. */
+    private void log(DigestRows found, DeleteLogWriter deletes) {
+        CompletableFuture<Boolean> mine = new CompletableFuture<>();
+        try {
+            node.scheduler().await(Objects.requireNonNull(lastToLog.getAndSet(mine)));
+            for (int delete = 0; delete < found.size(); delete++) {
+                deletes.add(found.key(delete), found.value(delete), found.digest(delete));
+            }
+            found.clear();
+        } finally {
+            mine.complete(true);
+        }
+    }
+
+    /** Returns the deletes that it has not logged. One key may have any number of rows. */
+    private DigestRows take(Step step, DeleteLogWriter deletes) {
         DigestRows found = new DigestRows();
         step.probes().run((probe, ordinal) -> {
             int number = step.numbers()[probe];
@@ -164,6 +184,9 @@ final class IndexSearch {
                 if (instant > 0) {
                     found.add(address, instant, writes.digest(from));
                 }
+            }
+            if (found.size() >= MOST_HELD_BY_STEP) {
+                log(found, deletes);
             }
         });
         return found;

@@ -62,6 +62,10 @@ public final class DigestRows {
         System.arraycopy(other.words, WORDS * from, words, at, WORDS * (to - from));
     }
 
+    public void clear() {
+        size = 0;
+    }
+
     public void addAll(DigestRows other) {
         add(other, 0, other.size);
     }

@@ -25,9 +25,11 @@ final class ExternalSort {
     private final KeptPieces store;
     private final Scheduler scheduler;
     private final RunLimits limits;
+    private final SortShare.Budget budget;
     private final ObjectPool<Layout, Spare> sorters = new ObjectPool<>();
 
-    ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits) {
+    ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits, SortShare.Budget budget) {
+        this.budget = budget;
         this.store = store;
         this.scheduler = scheduler;
         this.limits = limits;
@@ -64,12 +66,15 @@ final class ExternalSort {
 
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int firstOrdinal, int rows, RunUse use, Supplier<String> newLocation) {
-        try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use)) {
+        try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use);
+                SortShare share = new SortShare(budget)) {
             int count = rows - firstOrdinal;
             Spare spare = sorters.takeFitting(layout, Spare::mostRows, count)
+                    .filter(used -> share.raiseTo(used.sorter().heldBytes())
+                            >= used.sorter().heldBytes())
                     .orElseGet(() -> new Spare(EntrySorter.of(layout, new Strides(scheduler::giveWay)), 0));
             EntrySorter sorter = spare.sorter();
-            PieceWriter writer = new PieceWriter(shards, sorter, limits.sortBytes(), rows);
+            PieceWriter writer = new PieceWriter(shards, sorter, share, limits.sortBytes(), rows);
             writer.startAt(firstOrdinal);
             for (FileKeys file : files) {
                 int before = writer.rows();

@@ -7,17 +7,21 @@ final class PieceWriter {
     private final ShardWriter shards;
     private final EntrySorter sorter;
     private final BlockEncoder encoder;
-    private final long sortBytes;
+    private final SortShare share;
+    private final long mostBytes;
     private final int totalRows;
+    private long sortBytes;
+    private boolean reservedForAll;
     private int rows;
     private long bufferedBytes;
     private int spills;
 
-    PieceWriter(ShardWriter shards, EntrySorter sorter, long sortBytes, int totalRows) {
+    PieceWriter(ShardWriter shards, EntrySorter sorter, SortShare share, long mostBytes, int totalRows) {
         this.encoder = shards.encoder();
         this.shards = shards;
         this.sorter = sorter;
-        this.sortBytes = sortBytes;
+        this.share = share;
+        this.mostBytes = mostBytes;
         this.totalRows = totalRows;
     }
 
@@ -25,13 +29,25 @@ final class PieceWriter {
         for (int next = 0; next < keys.count(); ) {
             int from = next;
             if (bufferedBytes == 0) {
-                long likelyToFit = sortBytes * keys.count() / sorter.memoryFor(keys, 0, keys.count());
+                long batchBytes = sorter.memoryFor(keys, 0, keys.count());
+                long likelyBytes = (batchBytes / keys.count() + 1) * roundedUp(totalRows - rows);
+                askFor(likelyBytes);
+                reservedForAll = sortBytes >= likelyBytes;
+                long likelyToFit = sortBytes * keys.count() / batchBytes;
                 sorter.reserve((int) Math.min(roundedUp(totalRows - rows), likelyToFit), keys);
             }
             next = Search.first(
                     from, keys.count(), row -> bufferedBytes + sorter.memoryFor(keys, from, row + 1) > sortBytes);
             if (next == from && bufferedBytes > 0) {
-                spill();
+                long had = sortBytes;
+                // Later keys may be longer than the first. But a sorter must not get more rows than it has reserved
+                // for.
+                if (reservedForAll) {
+                    askFor(2 * had);
+                }
+                if (sortBytes == had) {
+                    spill();
+                }
                 continue;
             }
             next = Math.max(next, from + 1);
@@ -39,6 +55,10 @@ final class PieceWriter {
             bufferedBytes += sorter.memoryFor(keys, from, next);
             rows += next - from;
         }
+    }
+
+    private void askFor(long bytes) {
+        sortBytes = Math.min(mostBytes, share.raiseTo(Math.min(mostBytes, Math.max(1, bytes))));
     }
 
     /** To one of four sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */

@@ -22,7 +22,7 @@ public final class RunWriter {
     /** @param space for the last pieces that it wrote, which merges then need not read from the store */
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, PieceSpace space) {
         this.store = new KeptPieces(store, space);
-        this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT);
+        this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT, SortShare.Budget.OF_PROCESS);
         this.scheduler = scheduler;
         this.parquet = parquet;
         this.space = space;

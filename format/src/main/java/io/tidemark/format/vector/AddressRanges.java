@@ -22,6 +22,19 @@ public record AddressRanges(long[] from, long[] to) {
         return range < from.length && from[range] <= last;
     }
 
+    /** What lies from one address up to another. */
+    AddressRanges within(long start, long end) {
+        int first = firstEndingAfter(start);
+        int past = Search.first(first, from.length, range -> from[range] >= end);
+        return new AddressRanges(
+                Arrays.stream(from, first, past)
+                        .map(address -> Math.max(address, start))
+                        .toArray(),
+                Arrays.stream(to, first, past)
+                        .map(address -> Math.min(address, end))
+                        .toArray());
+    }
+
     int firstEndingAfter(long address) {
         return Search.first(0, to.length, range -> to[range] > address);
     }

@@ -29,7 +29,7 @@ final class DeleteLogFormat {
     private static final Envelope DIRECTORY = new Envelope("TMDD", 1);
     private static final Envelope BLOCK = new Envelope("TMDB", 1);
     private static final Envelope DIGESTS = new Envelope("TMDG", 1);
-    private static final int BLOCK_DELETES = 256;
+    static final int BLOCK_DELETES = 256;
     private static final int DIRECTORY_BYTES_PER_BLOCK = Long.BYTES + 2 * Integer.BYTES;
     private static final int MOST_HEAD_BYTES = 512 << 10;
     private static final int SAMPLES = 16;

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
@@ -74,11 +75,35 @@ public final class DeleteLogReader {
 
     /** The same for long ranges, which would push the blocks of lookups out of the cache. */
     public DigestRows in(List<DeleteLogShard> shards, AddressRanges ranges) {
-        return read(
-                heads(touched(shards, ranges), false).stream()
-                        .flatMap(head -> blocksIn(head, ranges).stream())
-                        .toList(),
-                false);
+        return read(blocksIn(heads(touched(shards, ranges), false), ranges), false);
+    }
+
+    /**
+     * The same in stretches of addresses, each with about so many deletes and read when it is asked for. There is at least one,
+     * and all the deletes of a row are in the same.
+     */
+    public List<Supplier<DigestRows>> inStretches(List<DeleteLogShard> shards, AddressRanges ranges, int deletes) {
+        List<DeleteLogFormat.Head> heads = heads(touched(shards, ranges), false);
+        long[] firsts = blocksIn(heads, ranges).stream()
+                .mapToLong(block -> block.head().firstAddresses()[block.number()])
+                .sorted()
+                .toArray();
+        int step = Math.max(1, deletes / DeleteLogFormat.BLOCK_DELETES);
+        List<Supplier<DigestRows>> stretches = new ArrayList<>();
+        long start = 0;
+        for (int block = step; start < Long.MAX_VALUE; block += step) {
+            long end = block < firsts.length ? firsts[block] : Long.MAX_VALUE;
+            if (end > start) {
+                AddressRanges stretch = ranges.within(start, end);
+                stretches.add(() -> read(blocksIn(heads, stretch), false));
+                start = end;
+            }
+        }
+        return stretches;
+    }
+
+    private static List<Section> blocksIn(List<DeleteLogFormat.Head> heads, AddressRanges ranges) {
+        return heads.stream().flatMap(head -> blocksIn(head, ranges).stream()).toList();
     }
 
     /** Puts what every lookup needs of the shards into the cache. */

@@ -88,7 +88,9 @@ public final class DeletionVector {
                     myNext <= theirNext ? instants[mine++] : Long.MAX_VALUE,
                     theirNext <= myNext ? other.instants[theirs++] : Long.MAX_VALUE);
         }
-        return new DeletionVector(Arrays.copyOf(allPositions, count), Arrays.copyOf(allInstants, count));
+        return count == allPositions.length
+                ? new DeletionVector(allPositions, allInstants)
+                : new DeletionVector(Arrays.copyOf(allPositions, count), Arrays.copyOf(allInstants, count));
     }
 
     public byte[] encode() {

@@ -40,10 +40,14 @@ final class RunFixture implements AutoCloseable {
     }
 
     RunFixture(Layout layout, RunLimits limits, long keptPieceBytes) {
+        this(layout, limits, keptPieceBytes, SortShare.Budget.OF_PROCESS);
+    }
+
+    RunFixture(Layout layout, RunLimits limits, long keptPieceBytes, SortShare.Budget budget) {
         this.kept = new KeptPieces(counted, keptPieceBytes);
         this.layout = layout;
         this.limits = limits;
-        this.sort = new ExternalSort(kept, scheduler, limits);
+        this.sort = new ExternalSort(kept, scheduler, limits, budget);
     }
 
     static KeyBatch batch(List<byte[]> keys) {

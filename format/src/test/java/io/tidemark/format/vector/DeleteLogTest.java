@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -69,6 +70,13 @@ class DeleteLogTest {
                 .isEqualTo(earliest.stream()
                         .filter(delete -> asked.contains(delete.address()))
                         .collect(Collectors.toSet()));
+        List<DigestRows> stretches = reader.inStretches(shards, ranges, 2_000).stream()
+                .map(Supplier::get)
+                .toList();
+        assertThat(DigestRows.join(stretches).size())
+                .isEqualTo(reader.in(shards, ranges).size());
+        assertThat(stretches).allMatch(stretch -> stretch.size() < 2_000 + 2 * 256 + 901);
+        assertThat(deletes(DigestRows.join(stretches))).isEqualTo(deletes(reader.in(shards, ranges)));
         assertThat(deletes(reader.in(shards, ranges)))
                 .isEqualTo(earliest.stream()
                         .filter(delete -> ranges.touch(delete.address(), delete.address()))
