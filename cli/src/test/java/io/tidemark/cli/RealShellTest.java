@@ -71,6 +71,8 @@ class RealShellTest {
                 """.replace("SCAN", SCAN));
         assertThat(linesOf("all")).containsExactly("yesterday", "id", "1", "id", "1");
         assertThat(linesOf("group")).containsExactly("before", "id", "1", "after");
+        assertThat(bash("tidemark " + SCAN + " -o /dev/stderr 2>/dev/full").status())
+                .isNotZero();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -214,6 +215,13 @@ class IncrementalReadTest {
                 assertThat(SnapshotUtil.oldestAncestorAfter(table, times.get(snapshot.sequenceNumber()))
                                 .sequenceNumber())
                         .isLessThanOrEqualTo(snapshot.sequenceNumber());
+                long time = times.get(snapshot.sequenceNumber());
+                assertThat(table.snapshot(SnapshotUtil.snapshotIdAsOfTime(table, time))
+                                .sequenceNumber())
+                        .as("time travel")
+                        .isEqualTo(Collections.max(times.keySet().stream()
+                                .filter(instant -> times.get(instant) <= time)
+                                .toList()));
             });
         }
     }

@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -46,7 +47,7 @@ final class Destination implements Closeable {
             return borrowing(terminal.out());
         }
         if (target.equals(own.resolve("2"))) {
-            return borrowing(terminal.err());
+            return new Destination(terminal.err(), () -> requireWritten(terminal.err()), null);
         }
         // A descriptor, a pipe or a device cannot be replaced by renaming.
         if (isDescriptor(target) || (Files.exists(target) && !Files.isRegularFile(target))) {
@@ -59,6 +60,12 @@ final class Destination implements Closeable {
 
     private static Destination borrowing(OutputStream stream) {
         return new Destination(stream, () -> {}, null);
+    }
+
+    private static void requireWritten(PrintStream stream) throws IOException {
+        if (stream.checkError()) {
+            throw new IOException("Standard error did not take the result");
+        }
     }
 
     /** Stops at a descriptor, whose file is not ours to replace. The last link may name a file that is yet to be made. */

@@ -26,7 +26,7 @@ public final class MetadataJson {
     /**
      * One snapshot. Its sequence number is its instant.
      *
-     * @param logged whether a read as of a time may choose it
+     * @param loggedMillis from when on a read as of a time chooses it, or null for never
      */
     public record Listed(
             long id,
@@ -35,7 +35,7 @@ public final class MetadataJson {
             long timeMillis,
             Map<String, String> summary,
             String manifestList,
-            boolean logged) {
+            @Nullable Long loggedMillis) {
         public Listed(
                 long id,
                 @Nullable Long parentId,
@@ -43,13 +43,13 @@ public final class MetadataJson {
                 long timeMillis,
                 Map<String, String> summary,
                 String manifestList) {
-            this(id, parentId, instant, timeMillis, summary, manifestList, true);
+            this(id, parentId, instant, timeMillis, summary, manifestList, timeMillis);
         }
     }
 
     private MetadataJson() {}
 
-    /** The logged snapshots are consecutive, and the last is the current one. */
+    /** The last snapshot is the current one. */
     public static ObjectNode of(
             String uuid,
             String location,
@@ -98,7 +98,8 @@ public final class MetadataJson {
             refs.putObject("main").put("type", "branch").put("snapshot-id", snapshots.getLast().id);
         }
         ArrayNode list = json.putArray("snapshots");
-        ArrayNode log = json.putArray("snapshot-log");
+        // Only the last snapshot of a millisecond, since Iceberg Java would travel to the first.
+        Map<Long, Long> logged = new TreeMap<>();
         for (Listed snapshot : snapshots) {
             ObjectNode entry = list.addObject()
                     .put("snapshot-id", snapshot.id)
@@ -110,9 +111,11 @@ public final class MetadataJson {
                 entry.put("parent-snapshot-id", snapshot.parentId);
             }
             new TreeMap<>(snapshot.summary).forEach(entry.putObject("summary")::put);
-            if (snapshot.logged) {
-                log.addObject().put("snapshot-id", snapshot.id).put("timestamp-ms", snapshot.timeMillis);
+            if (snapshot.loggedMillis != null) {
+                logged.put(snapshot.loggedMillis, snapshot.id);
             }
         }
+        ArrayNode log = json.putArray("snapshot-log");
+        logged.forEach((millis, id) -> log.addObject().put("snapshot-id", id).put("timestamp-ms", millis));
     }
 }

@@ -62,7 +62,14 @@ final class Lineage {
             addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(snapshot.parentId()) : lastId();
-        chain.add(new Listed(snapshot.id(), parent, snapshot.instant(), times.next(snapshot), summary, manifestList));
+        chain.add(new Listed(
+                snapshot.id(),
+                parent,
+                snapshot.instant(),
+                times.next(snapshot),
+                summary,
+                manifestList,
+                snapshot.timeMillis()));
     }
 
     List<Listed> snapshots() {
@@ -99,7 +106,7 @@ final class Lineage {
 
     private void addUnreadable(long id, long instant, long timeMillis, Map<String, String> summary, String reason) {
         Long parent = chain.isEmpty() && cut ? Long.valueOf(UNLISTED_ID) : lastId();
-        chain.add(new Listed(id, parent, instant, timeMillis, summary, folder.path(reason), false));
+        chain.add(new Listed(id, parent, instant, timeMillis, summary, folder.path(reason), null));
     }
 
     private @Nullable Long lastId() {

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 /**
  * Gives each snapshot a later time than its parent. Commits that are recorded together share a millisecond, and a reader
  * that starts from it would get only the last of them. A time only moves forward, so no reader starts too late.
+ * Time travel goes by the snapshot log, which keeps the true times.
  */
 final class SnapshotTimes {
     /** Earlier snapshots can push a later one only while over a thousand come in a second. */
