@@ -620,6 +620,8 @@ class FollowTest {
         checkAt(mistake);
 
         catalog.setAwayForFollowers(true);
+        // A look that is under way could still see the next commit.
+        await().until(() -> cluster.client.table(name).info().follows().problem() != null);
         append(4, 5, "north");
         Instant inGap = moment();
         expireHistory();
