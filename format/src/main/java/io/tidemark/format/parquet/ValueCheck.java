@@ -17,7 +17,6 @@ import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
-import io.tidemark.store.Locations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -127,7 +126,7 @@ final class ValueCheck {
                 Conversions.narrows(leaf, type) || kind == Kind.MILLIS || kind == Kind.DECIMAL || safeFrom != null;
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
         boolean mustRead = (boundsMatter && !bounded) || anyValueCanFail(kind, type);
-        if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE) && Locations.isUri(file.location())) {
+        if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE)) {
             findHiddenNaN(chunk, statistics);
         }
         if (!mustRead && !boundsMatter) {
