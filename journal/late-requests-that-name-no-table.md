@@ -17,7 +17,7 @@ Outside tests delivered late copies of an Iceberg drop, a commit of `files` and 
 | Keep the rows of every drop | A first drop cannot be a copy, and users expect it to free the space. |
 | Refuse every request id of the dropped table | Reloading under fixed ids is plain use. |
 
-What remains: kept rows go after a day if nobody notices, or earlier on a server whose clock is ahead, and a server of 0.3.0 deletes them at once. A tag is only compared with the name's latest table.
+What remains: kept rows go after a day if nobody notices, or earlier on a server whose clock is ahead, and a server of 0.3.0 deletes them at once. A tag is only compared with the name's last 16 tables.
 
 Costs: a table that is dropped again by name holds its space for up to two days. A drop takes up to four more requests, and each later visit of the dropped table two listings. A commit of files by our client reads the table first.
 

@@ -3,11 +3,13 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import io.tidemark.node.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,28 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalClusterTest {
     @TempDir
     Path dir;
+
+    @Test
+    void aNodeIsNotTakenForStartedBecauseAnotherAnswersAtItsPort(@TempDir Path folder) {
+        LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(folder.resolve("cluster"))
+                .servers(1)
+                .workers(1)
+                .build());
+        LocalNode server = cluster.servers().getFirst();
+        cluster.kill(server.name());
+        List<String> other = List.of(
+                "--role=server",
+                "--store=" + folder.resolve("other"),
+                "--listen=" + URI.create(server.url()).getAuthority());
+        // A killed process keeps its port for a moment.
+        try (Node _ = Api.eventually()
+                .ignoreException(TidemarkException.class)
+                .until(() -> Node.start(NodeOptions.parse(other)), _ -> true)) {
+            assertThatThrownBy(() -> cluster.restart(server.name())).hasMessageContaining("Cannot start");
+        } finally {
+            cluster.down();
+        }
+    }
 
     @Test
     void nodesRestartAtTheirUrlsAndDownStopsOnlyThem() throws Exception {

@@ -82,6 +82,8 @@ class RepeatedRequestsTest {
         assertThat(own.post("/v1/tables", definition).fails(404, "not_found")).contains("dropped since");
         api.table("u").get("").fails(404, "not_found");
         other.post("/v1/tables", definition).ok();
+        api.table("u").delete("").ok();
+        own.post("/v1/tables", definition).fails(404, "not_found");
     }
 
     @Test
@@ -96,7 +98,13 @@ class RepeatedRequestsTest {
             loads.add("{'request_id': '" + name + "', 'files': ['" + file + "']}");
         }
         for (int reload = 0; reload < 2; reload++) {
-            loads.forEach(load -> table.post("/commits", load).ok());
+            for (String load : loads) {
+                table.post("/commits", load).ok();
+                // The first load had no such commit.
+                if (reload > 0) {
+                    table.write("n\n2\n");
+                }
+            }
             table.delete("").ok();
             create();
         }

@@ -18,8 +18,17 @@ import java.util.function.Supplier;
  * @param unfitness why the node's server has stood down, if it has
  */
 public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitness) {
+    /** Tells whoever started this node that it, and no other, has the port. */
+    public static final String PID_HEADER = "Tidemark-Pid";
+
     public Route route() {
-        return Route.json("GET", "/health", Lane.PROBE, _ -> health()).withoutToken();
+        return Route.json("GET", "/health", Lane.PROBE, exchange -> {
+                    ObjectNode health = health();
+                    exchange.setHeader(
+                            PID_HEADER, Long.toString(ProcessHandle.current().pid()));
+                    return health;
+                })
+                .withoutToken();
     }
 
     private ObjectNode health() {

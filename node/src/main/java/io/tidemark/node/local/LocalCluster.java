@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.node.StoreWait;
+import io.tidemark.node.api.HealthRoute;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -181,7 +182,7 @@ public final class LocalCluster {
     }
 
     private void awaitReady(LocalNode node, Process process, long deadline, boolean waitForStore) throws IOException {
-        for (Health health = health(node); health != Health.READY; health = health(node)) {
+        for (Health health = health(node, process); health != Health.READY; health = health(node, process)) {
             if (!process.isAlive()
                     || System.nanoTime() - deadline > 0
                     || (health == Health.NO_STORE && !waitForStore)) {
@@ -194,14 +195,17 @@ public final class LocalCluster {
         }
     }
 
-    private static Health health(LocalNode node) throws IOException {
+    private static Health health(LocalNode node, Process process) throws IOException {
         HttpURLConnection probe =
                 (HttpURLConnection) URI.create(node.url() + "/health").toURL().openConnection(Proxy.NO_PROXY);
         probe.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
         probe.setReadTimeout(PROBE_TIMEOUT_MILLIS);
         try {
             if (probe.getResponseCode() == HttpURLConnection.HTTP_OK) {
-                return Health.READY;
+                // Another cluster may have taken the port since it was chosen.
+                return probe.getHeaderFieldLong(HealthRoute.PID_HEADER, 0) == process.pid()
+                        ? Health.READY
+                        : Health.STARTING;
             }
             InputStream error = Objects.requireNonNullElse(probe.getErrorStream(), InputStream.nullInputStream());
             return new String(error.readAllBytes(), StandardCharsets.UTF_8).contains(StoreWait.WAITING)

@@ -35,13 +35,18 @@ public final class Catalog {
     }
 
     public Optional<Entry> latest(String name) {
+        return newest(name, 1).stream().findFirst();
+    }
+
+    /** The last few tables of the name, newest first. */
+    public List<Entry> newest(String name, int most) {
         if (!Names.valid(name)) {
-            return Optional.empty();
+            return List.of();
         }
-        List<ObjectInfo> generations = store.list(FOLDER + name + "/", Integer.MAX_VALUE);
-        return generations.isEmpty()
-                ? Optional.empty()
-                : Optional.of(read(generations.getLast().location()));
+        return store.list(FOLDER + name + "/", Integer.MAX_VALUE).reversed().stream()
+                .limit(most)
+                .map(generation -> read(generation.location()))
+                .toList();
     }
 
     /** Returns whether the name and generation now belong to this entry's table. */

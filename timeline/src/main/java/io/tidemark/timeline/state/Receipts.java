@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
 
 /**
@@ -40,6 +41,15 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
         Digest digest = Digest.of(name);
         long instant = findIn(bucket(digest.bucket()), digest, notBefore);
         return instant == ABSENT ? OptionalLong.empty() : OptionalLong.of(instant);
+    }
+
+    public boolean sharesANameWith(Receipts other) {
+        return buckets.entrySet().stream().anyMatch(bucket -> {
+            long[] own = bucket.getValue();
+            return IntStream.range(0, own.length / STRIDE)
+                    .mapToObj(i -> new Digest(bucket.getKey(), own[i * STRIDE], own[i * STRIDE + 1]))
+                    .anyMatch(digest -> findIn(other.bucket(digest.bucket()), digest, 0) != ABSENT);
+        });
     }
 
     /** The instant of each name, or {@link #ABSENT}. */

@@ -9,7 +9,6 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Smile;
-import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Receipts;
 import io.tidemark.timeline.state.TableState;
@@ -17,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.pcollections.TreePMap;
 
 /**
@@ -59,26 +57,21 @@ record ForerunnerRequests(NodeContext node) {
         }
     }
 
-    /** A job that loads the new table as it did the old one passes, since every commit so far is then one of the old table's. */
+    /** A job that loads the new table as it did the old one passes: it writes first, or has reused another id already. */
     void refuseLateCopy(HostedTable table, String requestId) {
         if (!table.known().schema().keyed()) {
             return;
         }
-        List<Saved> earlier = before(table.known());
-        Predicate<String> committedEarlier =
-                id -> earlier.stream().anyMatch(saved -> !isOld(saved.location()) && knows(saved.ledger(), id));
-        if (!committedEarlier.test(requestId)) {
+        List<Ledger> earlier = before(table.known()).stream()
+                .filter(saved -> !isOld(saved.location()))
+                .map(Saved::ledger)
+                .toList();
+        if (earlier.stream().noneMatch(ledger -> knows(ledger, requestId))) {
             return;
         }
         TableState now = table.fresh();
-        List<String> requests = now.history().values().stream()
-                .filter(event -> event.kind() == Event.Kind.COMMIT || event.kind() == Event.Kind.IMPORT)
-                .map(Event::detail)
-                .toList();
-        boolean reload = requests.isEmpty()
-                ? Committed.neverWritten(now)
-                : requests.stream().allMatch(committedEarlier);
-        if (!reload && !knows(now.ledger(), requestId)) {
+        if (!Committed.neverWritten(now)
+                && earlier.stream().noneMatch(ledger -> now.ledger().recent().sharesANameWith(ledger.recent()))) {
             throw ErrorCode.INVALID.error(
                     "Invalid request_id '" + requestId + "': a dropped table of this name committed it, so this may be"
                             + " a late copy that would replace newer rows. If it is not, give another id or send Tidemark-Seen.");

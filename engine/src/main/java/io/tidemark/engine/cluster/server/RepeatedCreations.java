@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 record RepeatedCreations(Host host, HostedTables tables) {
     private static final int RANDOM_DIGITS = 16;
 
+    /** Each costs a read, and a table that is made every night has thousands. */
+    private static final int GENERATIONS_SEARCHED = 16;
+
     FreeName bind(String name, FreeName vacancy, Caller caller) {
         if (madeBy(name, caller).isPresent()) {
             throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
@@ -36,11 +39,10 @@ record RepeatedCreations(Host host, HostedTables tables) {
 
     private Optional<String> madeBy(String name, Caller caller) {
         return idEnding(caller)
-                .flatMap(ending -> host.liveNames()
-                        .catalog()
-                        .latest(name)
+                .flatMap(ending -> host.liveNames().catalog().newest(name, GENERATIONS_SEARCHED).stream()
                         .map(Catalog.Entry::tableId)
-                        .filter(id -> id.endsWith(ending)));
+                        .filter(id -> id.endsWith(ending))
+                        .findFirst());
     }
 
     private static Optional<String> idEnding(Caller caller) {
