@@ -1,72 +1,76 @@
 package io.tidemark.format.parquet;
 
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
-import io.tidemark.format.schema.Type;
-import io.tidemark.format.schema.Types;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Finds the files that have a {@link Quirks quirk}. A file's binding says so, except that earlier releases let millisecond
- * timestamps pass. The footers of the files that they imported into tables with timestamps are read once more.
+ * Finds the files that have a {@link Quirks quirk}. A file's binding says so, unless an earlier release took the file in
+ * and knew fewer. Such a file is inspected once more.
  */
 public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache cache) {
     private static final int PARALLEL_READS = 32;
+    private static final int CACHED_BYTES = 256;
 
     private record Key(ParquetSource origin, List<Column> columns) implements CacheKey {}
 
     /** Each with its quirk. */
     public Map<ParquetSource, String> among(Stream<ParquetSource> sources, Schema schema) {
-        boolean timestamps = hasTimestamps(schema.columns());
-        List<ParquetSource> suspects = sources.filter(source -> source.binding().quirk() != null
-                        || (timestamps
-                                && source.outsideStore()
-                                && source.binding().revision() == 0))
-                .toList();
+        List<ParquetSource> all = sources.toList();
+        Map<ParquetSource, Binding> renewed = renewedBindings(all.stream(), schema);
         Map<ParquetSource, String> found = new LinkedHashMap<>();
-        List<Optional<String>> quirks = scheduler.map(
-                suspects,
-                PARALLEL_READS,
-                source -> Optional.ofNullable(source.binding().quirk()).or(() -> ofFooter(source, schema.columns())));
-        for (int i = 0; i < suspects.size(); i++) {
-            ParquetSource source = suspects.get(i);
-            quirks.get(i).ifPresent(quirk -> found.put(source, quirk));
+        for (ParquetSource source : all) {
+            String quirk = renewed.getOrDefault(source, source.binding()).quirk();
+            if (quirk != null) {
+                found.put(source, quirk);
+            }
         }
         return found;
     }
 
-    private Optional<String> ofFooter(ParquetSource source, List<Column> columns) {
+    /** What today's rules find in the files that earlier rules let in. Rows are still read by the stored bindings. */
+    public Map<ParquetSource, Binding> renewedBindings(Stream<ParquetSource> sources, Schema schema) {
+        List<ParquetSource> old = sources.filter(source -> source.etag() != null
+                        && source.binding().revision() < Binding.REVISION
+                        && source.binding().quirk() == null)
+                .toList();
+        Map<ParquetSource, Binding> renewed = new HashMap<>();
+        scheduler
+                .map(old, PARALLEL_READS, source -> Map.entry(source, renewed(source, schema)))
+                .forEach(entry -> renewed.put(entry.getKey(), entry.getValue()));
+        return renewed;
+    }
+
+    private Binding renewed(ParquetSource source, Schema schema) {
         try {
-            return cache.get(
-                    new Key(source, columns),
-                    () -> Quirks.find(
-                            parquet.fieldsOf(source.location()),
-                            columns,
-                            source.binding().byFieldId()),
-                    quirk -> 0);
-        } catch (TidemarkException e) {
-            // A missing or damaged file is reported as such by whoever reads it or hands it out.
-            if (e.code() == ErrorCode.INVALID) {
-                return Optional.empty();
-            }
-            throw e;
+            return cache.get(new Key(source, schema.columns()), () -> inspect(source, schema), binding -> CACHED_BYTES);
+        } catch (DamagedObjectException e) {
+            // A missing or changed file is reported as such by whoever reads it or hands it out.
+            return source.binding();
         }
     }
 
-    private static boolean hasTimestamps(List<Column> columns) {
-        return columns.stream()
-                .map(Column::type)
-                .anyMatch(type -> type == Type.Primitive.TIMESTAMP
-                        || type == Type.Primitive.TIMESTAMPTZ
-                        || (type.nested() && hasTimestamps(Types.children(type))));
+    private Binding inspect(ParquetSource source, Schema schema) {
+        // Fails unless the file is still the one that was committed, so that nothing is remembered of another.
+        parquet.bounds(source, List.of());
+        try {
+            return parquet.inspectFollowed(source.location(), schema, fields -> source.binding())
+                    .binding();
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.INVALID && e.getCause() instanceof DamagedObjectException flaw) {
+                return source.binding().inspected(flaw.problem(), false);
+            }
+            throw e;
+        }
     }
 }

@@ -81,7 +81,10 @@ public final class ScanPlanner {
         List<Long> files = selection == null
                 ? table.state().filesAt(at).map(DataFile::id).toList()
                 : List.copyOf(selection.filesWithLiveMatches(table.reader(), at));
-        dialect.checkReadable(table.state().schema(), files.stream().map(id -> fileOf(table, snapshot, id)), request);
+        List<DataFile> planned =
+                files.stream().map(id -> fileOf(table, snapshot, id)).toList();
+        dialect.checkReadable(
+                table.state().schema(), new SnapshotFiles(context, table, snapshot).asInspectedToday(planned), request);
         return pageAndRest(table, snapshot, files, residual);
     }
 
@@ -138,7 +141,7 @@ public final class ScanPlanner {
         ArrayNode tasks = page.putArray("file-scan-tasks");
         LongFunction<JsonNode> residuals = new Residuals(table, fileIds).of(filter);
         Map<String, Integer> deleteNumbers = new HashMap<>();
-        for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files)) {
+        for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files, dialect)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = addTask(
                     tasks, table, file.data(), residuals.apply(file.source().id()));

@@ -1,13 +1,16 @@
 package io.tidemark.iceberg.read;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +66,11 @@ final class SnapshotFiles {
                 context.store(), context.cache(), table.state().paths().iceberg(snapshotMillis), table.iceberg());
     }
 
-    /** For a plan. Files with few dead rows share a delete file, since a write for each would take longer than the rest. */
-    List<Described> describe(List<DataFile> files) {
+    /**
+     * For a plan. For Java, files with few dead rows share a delete file, since a write for each would take longer than
+     * the rest. Polars, which plans through PyIceberg, fails on such a file.
+     */
+    List<Described> describe(List<DataFile> files, Dialect dialect) {
         new HandedFiles(context).requireUnchanged(files);
         misread(files.stream()).forEach((source, quirk) -> {
             throw ErrorCode.INVALID.error("Cannot hand " + source.location()
@@ -72,6 +79,9 @@ final class SnapshotFiles {
         });
         Map<Long, RoaringBitmap> dead = new HashMap<>(deadPositions(files));
         dead.values().removeIf(RoaringBitmap::isEmpty);
+        if (dialect != Dialect.JAVA) {
+            return describe(files, dead);
+        }
         Map<Long, Described> withDeletes = new HashMap<>();
         context.scheduler()
                 .map(sharing(files, dead), PARALLEL_WRITES, group -> describeTogether(group, dead))
@@ -131,6 +141,33 @@ final class SnapshotFiles {
 
     private List<Described> describe(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
         return context.scheduler().map(files, PARALLEL_WRITES, file -> describe(file, deadOf(file, dead)));
+    }
+
+    /** For {@link ExportInventory}. */
+    ObjectNode inventory() {
+        ObjectNode inventory = Json.object();
+        table.state()
+                .filesAt(snapshot.instant())
+                .gather(Gatherers.windowFixed(BATCH_FILES))
+                .forEach(batch -> {
+                    Map<Long, RoaringBitmap> dead = deadPositions(batch);
+                    batch.forEach(file -> inventory.set(
+                            IcebergPaths.of(context.store(), file.source().location()),
+                            ExportInventory.entry(
+                                    file.source(), deadOf(file, dead).getLongCardinality())));
+                });
+        return inventory;
+    }
+
+    /** The files with the bindings that an import would give them today, for the guards that go by those. */
+    Stream<DataFile> asInspectedToday(List<DataFile> files) {
+        Map<ParquetSource, Binding> renewed = new MisreadFiles(context.parquet(), context.scheduler(), context.cache())
+                .renewedBindings(
+                        files.stream().map(DataFile::source), table.state().schema());
+        return files.stream()
+                .map(file -> renewed.get(file.source()) instanceof Binding binding
+                        ? file.withSource(file.source().withBinding(binding))
+                        : file);
     }
 
     boolean anyMisread(List<DataFile> files) {

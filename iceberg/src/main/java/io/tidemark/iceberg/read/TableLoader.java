@@ -59,10 +59,14 @@ public final class TableLoader {
         }
     }
 
-    /** The metadata with manifests, and {@link HandedFiles#ETAGS}. */
+    /** The metadata with manifests, {@link HandedFiles#ETAGS} and the {@link ExportInventory}. */
     public JsonNode forExport(Server server, String name) {
-        ObjectNode etags = new HandedFiles(context).etags(CatalogTable.open(server, name));
+        CatalogTable table = CatalogTable.open(server, name);
+        ObjectNode etags = new HandedFiles(context).etags(table);
         ObjectNode metadata = load(server, name, Audience.EXPORT).metadata().deepCopy();
+        table.current()
+                .ifPresent(snapshot ->
+                        metadata.set(ExportInventory.FIELD, new SnapshotFiles(context, table, snapshot).inventory()));
         return metadata.set(HandedFiles.ETAGS, etags);
     }
 

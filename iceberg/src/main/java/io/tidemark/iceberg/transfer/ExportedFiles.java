@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.transfer;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -12,8 +11,8 @@ import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.read.ExportInventory;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import java.util.List;
 import java.util.Map;
@@ -24,64 +23,70 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 
 /**
- * Gives an export its data files. No server stands between those and their readers, so a file that some reader would get
- * wrong is written again, with its rows in the same places.
+ * Gives an export its data files. No server stands between those and their readers, so every row is read first, which
+ * checks its page. A copy is written anew, in a form that all readers get right and with its rows in the same places.
  *
  * @param specs those of the served table. The export has no partitions.
- * @param etags by path, those under which the files are sound
  */
 record ExportedFiles(
-        ObjectStore source,
         ObjectStore target,
         ParquetFiles parquet,
         IcebergView view,
         Map<Integer, PartitionSpec> specs,
-        JsonNode etags) {
-    private static final int COPY_BYTES = 8 << 20;
-
+        ExportInventory inventory) {
     DataFile inPlace(DataFile file) {
         List<String> inPath =
                 partitionFieldsOf(file).stream().map(PartitionField::name).toList();
         if (!inPath.isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot export " + file.location() + " in place: only its path holds "
-                    + String.join(", ", inPath) + ", which PyIceberg would misread. Leave out --in-place.");
+            throw notInPlace(
+                    file, "only its path holds " + String.join(", ", inPath) + ", which PyIceberg would misread");
         }
-        return file;
+        ParquetSource found = inspect(file);
+        if (found.binding().quirk() instanceof String quirk) {
+            throw notInPlace(file, quirk);
+        }
+        if (found.binding().displaced()) {
+            throw notInPlace(
+                    file, "it has no field ids, so Iceberg's generic reader would take its columns by position");
+        }
+        if (hasUuidBounds(found)) {
+            throw notInPlace(file, "Iceberg Java would misread the bounds of its UUIDs");
+        }
+        parquet.open(found).rows(view.schema().columns()).forEachRemaining(_ -> {});
+        return view.dataFile(file.location(), found.size(), found.rows(), Map.of());
     }
 
     DataFile copy(DataFile file, String key) {
-        String from = IcebergPaths.toUri(file.location());
-        String etag = etags.required(file.location()).asText();
-        Binding binding =
-                new Binding(parquet.fieldsOf(from).stream().anyMatch(field -> field.id() != null), constantsOf(file));
-        ParquetSource found = parquet.inspectTrustingText(from, view.schema(), fields -> binding);
-        long size = file.fileSizeInBytes();
+        List<Column> columns = view.schema().columns();
+        ParquetSource found = inspect(file);
         try (Upload upload = target.upload(key)) {
-            if (found.binding().quirk() != null
-                    || found.binding().displaced()
-                    || !binding.constants().isEmpty()
-                    || hasUuids()) {
-                List<Column> columns = view.schema().columns();
-                ParquetWriter writer = new ParquetWriter(columns, upload);
-                parquet.open(new ParquetSource(
-                                from, size, etag, found.footerLength(), found.footerChecksum(), found.rows(), binding))
-                        .rows(columns)
-                        .forEachRemaining(writer::write);
-                size = writer.finish(key).size();
-            } else {
-                for (long offset = 0; offset < size; offset += COPY_BYTES) {
-                    byte[] bytes = source.read(new Slice(from, offset, Math.min(COPY_BYTES, size - offset)), etag);
-                    upload.write(bytes, 0, bytes.length);
-                }
-            }
+            ParquetWriter writer = new ParquetWriter(columns, upload);
+            parquet.open(found).rows(columns).forEachRemaining(writer::write);
+            ParquetSource written = writer.finish(key);
             upload.finish();
+            return view.dataFile(IcebergPaths.of(target, key), written.size(), written.rows(), Map.of());
         }
-        return view.dataFile(IcebergPaths.of(target, key), size, file.recordCount(), Map.of());
     }
 
-    /** Iceberg Java misreads the bounds of UUIDs, which other writers and earlier releases have left in files. */
-    private boolean hasUuids() {
-        return view.schema().columns().stream().anyMatch(column -> column.type() == Type.Primitive.UUID);
+    private ParquetSource inspect(DataFile file) {
+        ParquetSource found = parquet.inspectFollowed(
+                IcebergPaths.toUri(file.location()),
+                view.schema(),
+                fields -> new Binding(fields.stream().anyMatch(field -> field.id() != null), constantsOf(file)));
+        inventory.requireCommitted(file.location(), found);
+        return found;
+    }
+
+    private boolean hasUuidBounds(ParquetSource file) {
+        List<Column> uuids = view.schema().columns().stream()
+                .filter(column -> column.type() == Type.Primitive.UUID)
+                .toList();
+        return !uuids.isEmpty() && !parquet.bounds(file, uuids).isEmpty();
+    }
+
+    private static RuntimeException notInPlace(DataFile file, String reason) {
+        return ErrorCode.INVALID.error(
+                "Cannot export " + file.location() + " in place: " + reason + ". Leave out --in-place.");
     }
 
     private List<PartitionField> partitionFieldsOf(DataFile file) {

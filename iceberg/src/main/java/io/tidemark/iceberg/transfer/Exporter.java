@@ -17,12 +17,13 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
-import io.tidemark.iceberg.read.HandedFiles;
+import io.tidemark.iceberg.read.ExportInventory;
 import io.tidemark.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataOperations;
@@ -33,7 +34,7 @@ import org.apache.iceberg.TableProperties;
 /** Writes one snapshot as an ordinary Iceberg table in a folder, which any catalog can register. */
 public final class Exporter {
     private static final int CACHE_BYTES = 8 << 20;
-    private static final int PARALLEL_COPIES = 8;
+    private static final int PARALLEL_COPIES = 4;
     private static final int MANIFEST_FILES = 4_096;
 
     /** What was written. */
@@ -64,10 +65,18 @@ public final class Exporter {
         TableMetadata metadata = TableMetadataParser.fromJson(served);
         IcebergView view = viewOf(metadata);
         ParquetFiles parquet = new ParquetFiles(source, scheduler, cache);
-        ExportedFiles exported =
-                new ExportedFiles(source, target, parquet, view, metadata.specsById(), served.path(HandedFiles.ETAGS));
+        ExportInventory inventory = new ExportInventory(served);
+        ExportedFiles exported = new ExportedFiles(target, parquet, view, metadata.specsById(), inventory);
         MetadataFolder folder = new MetadataFolder(target, cache, "metadata/", view);
         List<LiveFile> files = LiveFile.of(metadata, new StoreFileIO(source, IcebergPaths::toUri), parquet, scheduler);
+        if (metadata.currentSnapshot() != null) {
+            inventory.requireListed(
+                    metadata.currentSnapshot().manifestListLocation(),
+                    files.stream()
+                            .collect(Collectors.toMap(
+                                    file -> file.data().location(),
+                                    file -> file.deleted().getLongCardinality())));
+        }
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);

@@ -44,9 +44,20 @@ public final class Codecs {
 
     /** Returns the compressed length. */
     public static int compressZstd(int level, byte[] source, int length, byte[] target) {
+        return compressZstd(level, source, length, target, false);
+    }
+
+    /** Adds zstd's own checksum, which every reader verifies. Few verify Parquet's. */
+    public static int compressPage(int level, byte[] source, int length, byte[] target) {
+        return compressZstd(level, source, length, target, true);
+    }
+
+    private static int compressZstd(int level, byte[] source, int length, byte[] target, boolean checksum) {
         ZstdCompressCtx context = Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
         try {
-            return context.setLevel(level).compressByteArray(target, 0, target.length, source, 0, length);
+            return context.setLevel(level)
+                    .setChecksum(checksum)
+                    .compressByteArray(target, 0, target.length, source, 0, length);
         } finally {
             COMPRESSORS.add(context);
         }

@@ -68,7 +68,7 @@ final class ChunkBuffer {
             compressed = new byte[bound + bound / 8];
         }
         boolean probes = compressible || pages.size() % PAGES_BETWEEN_PROBES == 0;
-        int size = Codecs.compressZstd(probes ? ZSTD_LEVEL : ZSTD_SKIMMING_LEVEL, body.array(), length, compressed);
+        int size = Codecs.compressPage(probes ? ZSTD_LEVEL : ZSTD_SKIMMING_LEVEL, body.array(), length, compressed);
         compressible = size < length - length / 32;
         bytes += size;
         PageHeader header = new PageHeader(type, length, size).setCrc(PageSeal.bodyChecksum(compressed, 0, size));

@@ -1,0 +1,60 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.Map;
+
+/**
+ * What the timeline knows of a snapshot's files, which an export holds against what it reads. Manifests have no
+ * checksums, and Avro takes a file that was cut short for one that ends there.
+ *
+ * @param served the metadata for an export. That of a server of 0.3.0 has only the files' paths and ETags.
+ */
+public record ExportInventory(JsonNode served) {
+    static final String FIELD = "tidemark-files";
+
+    private static final String DEAD_ROWS = "dead-rows";
+    private static final String FOOTER_CHECKSUM = "footer-checksum";
+    private static final String DIGEST = "digest";
+
+    static ObjectNode entry(ParquetSource committed, long deadRows) {
+        return Json.object()
+                .put(DEAD_ROWS, deadRows)
+                .put(FOOTER_CHECKSUM, committed.footerChecksum())
+                .put(DIGEST, committed.digest());
+    }
+
+    /** @param deadRows by the path of each data file that the list's manifests name */
+    public void requireListed(String manifestList, Map<String, Long> deadRows) {
+        JsonNode etags = served.path(HandedFiles.ETAGS);
+        if (deadRows.size() != etags.size() || !deadRows.keySet().stream().allMatch(etags::has)) {
+            throw new DamagedObjectException(
+                    manifestList,
+                    "it or one of its manifests does not name the table's " + etags.size() + " data files");
+        }
+        deadRows.forEach((path, listed) -> {
+            long dead = entryOf(path).path(DEAD_ROWS).asLong(listed);
+            if (dead != listed) {
+                throw new DamagedObjectException(
+                        manifestList, "it leads to " + listed + " deleted rows of " + path + ", which has " + dead);
+            }
+        });
+    }
+
+    public void requireCommitted(String path, ParquetSource found) {
+        JsonNode entry = entryOf(path);
+        String digest = found.digest();
+        if (!served.path(HandedFiles.ETAGS).path(path).asText().equals(found.etag())
+                || entry.path(FOOTER_CHECKSUM).asInt(found.footerChecksum()) != found.footerChecksum()
+                || (digest != null && !digest.equals(entry.path(DIGEST).asText(digest)))) {
+            throw new DamagedObjectException(path, "it is not the file that was committed");
+        }
+    }
+
+    private JsonNode entryOf(String path) {
+        return served.path(FIELD).path(path);
+    }
+}

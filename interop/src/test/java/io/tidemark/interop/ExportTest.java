@@ -1,0 +1,76 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Table;
+import io.tidemark.format.schema.ColumnDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportTest {
+    @TempDir
+    Path folder;
+
+    private int exports;
+
+    @Test
+    void damageToAnyFileThatItReadsEndsAnExport() throws Exception {
+        try (TestCluster cluster = new TestCluster(folder, "cluster", options -> options.servers(1))) {
+            Table table = cluster.client.createTable(
+                    "payments", List.of(new ColumnDefinition("id", "long", true)), List.of("id"), null);
+            List<Object[]> rows =
+                    new Random(1).longs(500).mapToObj(id -> new Object[] {id}).toList();
+            table.writer().write("rows", rows).instantOrThrow();
+            table.writer().delete("one", rows.subList(0, 1)).instantOrThrow();
+            assertThat(export(cluster)).contains("Exported 499 rows");
+
+            List<Path> listings = stored(".*/iceberg/.*\\.avro");
+            assertThat(listings).hasSizeGreaterThanOrEqualTo(3);
+            for (Path listing : listings) {
+                byte[] whole = Files.readAllBytes(listing);
+                Files.write(listing, Arrays.copyOf(whole, whole.length - 5));
+                assertThat(exportOrError(cluster)).containsAnyOf("Exported 499 rows", ".avro");
+                Files.write(listing, whole);
+            }
+
+            Path data = stored(".*/uploads/.*\\.parquet").getFirst();
+            byte[] bytes = Files.readAllBytes(data);
+            bytes[1000] ^= 1;
+            Files.write(data, bytes);
+            String name = data.getFileName().toString();
+            assertThatThrownBy(() -> export(cluster)).hasMessageContaining(name);
+            assertThatThrownBy(() -> cluster.command("export", "payments", next(), "--in-place"))
+                    .hasMessageContaining(name);
+        }
+    }
+
+    private String exportOrError(TestCluster cluster) throws Exception {
+        try {
+            return export(cluster);
+        } catch (IllegalStateException failure) {
+            return failure.toString();
+        }
+    }
+
+    private String export(TestCluster cluster) throws Exception {
+        return cluster.command("export", "payments", next());
+    }
+
+    private String next() {
+        return folder.resolve("export" + exports++).toString();
+    }
+
+    private List<Path> stored(String pattern) throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("cluster"))) {
+            return files.filter(file -> file.toString().matches(pattern)).toList();
+        }
+    }
+}
