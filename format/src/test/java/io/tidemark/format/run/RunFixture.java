@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyHash;
@@ -10,10 +11,15 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /** Files of keys, the runs that index them, and a plain in-memory model of what those runs must hold. */
@@ -47,7 +53,30 @@ final class RunFixture implements AutoCloseable {
         this.kept = new KeptPieces(counted, keptPieceBytes);
         this.layout = layout;
         this.limits = limits;
-        this.sort = new ExternalSort(kept, scheduler, limits, budget);
+        this.sort = new ExternalSort(kept, new SeededScheduler(scheduler, new Random(0)), limits, budget);
+    }
+
+    /** A piece's samples fall at random, and with them the ends of a merge's ranges. */
+    private record SeededScheduler(Scheduler real, RandomGenerator random) implements Scheduler {
+        @Override
+        public long nowMillis() {
+            return real.nowMillis();
+        }
+
+        @Override
+        public long nanoTime() {
+            return real.nanoTime();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(Supplier<T> work) {
+            return real.fork(work);
+        }
+
+        @Override
+        public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+            return real.awaitDone(future, timeout);
+        }
     }
 
     static KeyBatch batch(List<byte[]> keys) {
