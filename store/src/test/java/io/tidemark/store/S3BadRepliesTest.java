@@ -209,6 +209,15 @@ class S3BadRepliesTest {
     }
 
     @Test
+    void anEmptyReplyToAPutMayBearAnyType() {
+        contentType = "text/html; charset=utf-8";
+        play(EMPTY);
+        assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+        play(new Reply(200, null, 6, "<html>"));
+        assertFails(ErrorCode.UNAVAILABLE, "an empty body", () -> store.put("key", new byte[1]));
+    }
+
+    @Test
     void aGatewaysPageIsNoObject() {
         play(xml(200, "<html>Back soon</html>"));
         contentType = "text/html";

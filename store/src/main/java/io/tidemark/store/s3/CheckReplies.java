@@ -87,8 +87,7 @@ final class CheckReplies implements ExecutionInterceptor {
     /** A web server gives its own pages an ETag too, but the store's reply to a put has no body. */
     private static void requireStored(@Nullable String etag, SdkHttpResponse http) {
         require(isGiven(etag), "an ETag");
-        require(http.firstMatchingHeader("Content-Length").orElse("0").equals("0"), "an empty body");
-        require(!isWebPage(http), "an empty body");
+        require(http.firstMatchingHeader("Content-Length").map("0"::equals).orElse(!isWebPage(http)), "an empty body");
     }
 
     private static void requirePage(@Nullable Boolean truncated, @Nullable String next) {
