@@ -146,6 +146,7 @@ public final class Node implements AutoCloseable {
         storeWait.until(() -> StoreProbe.check(cluster, scheduler));
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
+        storeWait.until(() -> new ServerDirectory(cluster).sweepTestEntries(scheduler));
         Proofs proofs = new Proofs(counted, scheduler);
         stops.push(proofs::close);
         PeerGate gate = new PeerGate(
