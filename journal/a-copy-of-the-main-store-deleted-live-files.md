@@ -13,7 +13,7 @@
 2. If nothing can be reached there, the node bids and waits 6 s. Running nodes of the owner change the store only within 4 s of reading the records, and turn a bid down. The refusal and the takeover compete for one
    put-if-absent. A node that finds the store taken answers `unavailable` for good.
 
-A main store that is not the owner may name copies of the further stores (`Relocation`), which is the one case in which a descriptor is written again.
+A main store that is not the owner may name copies of the further stores (`Relocation`). That rule [proved too loose](wrong-flags-rewrote-the-layout.md).
 
 **Rejected.** A counter that both stores raise at each start refuses a real restore of the main store alone, and passes a copy that was made since the last start. A heartbeat alone passes a copy while the original is stopped.
 

@@ -6,7 +6,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Clients;
@@ -55,12 +55,20 @@ final class LayoutDescriptor {
     record Stored(
             @Nullable URI log,
             List<URI> data,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<URI> uploads) {
+        static Stored of(StoreConfig config) {
+            return new Stored(config.log(), config.data(), config.uploads());
+        }
+
+        StoreConfig at(URI main) {
+            return new StoreConfig(main, log, data, uploads);
+        }
+    }
 
     private LayoutDescriptor() {}
 
     /** Returns the cluster's layout, and records the wanted one if there is none yet. Upload stores are left to {@link #checkClaim}. */
-    static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores) {
+    static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
         ObjectStore main = stores.apply(wanted.main());
         if (!hasDescriptor(main)) {
             requireUnused(wanted, stores);
@@ -72,13 +80,11 @@ final class LayoutDescriptor {
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }
-        if (differs(wanted, decode(wanted.main(), main))) {
-            relocateIfCopied(wanted, stores);
-        }
         StoreConfig recorded = decode(wanted.main(), main);
         if (differs(wanted, recorded)) {
-            throw ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + describe(wanted)
-                    + ": it was set up with " + describe(recorded) + ". Give only the main store's address.");
+            new Relocation(wanted, stores, scheduler).carryOut(recorded);
+            main.put(DESCRIPTOR, encode(wanted));
+            return decode(wanted.main(), main);
         }
         checkClaims(recorded, stores, false, address -> !recorded.uploads().contains(address));
         return recorded;
@@ -109,16 +115,9 @@ final class LayoutDescriptor {
         }
     }
 
-    private static void relocateIfCopied(StoreConfig wanted, Function<URI, ObjectStore> stores) {
-        ObjectStore main = stores.apply(wanted.main());
-        try (SystemScheduler scheduler = new SystemScheduler()) {
-            Relocation relocation = new Relocation(decode(wanted.main(), main), wanted, stores, scheduler);
-            if (relocation.hasTheSameShape() && relocation.isOfACopy()) {
-                requireDistinct(wanted);
-                checkClaims(wanted, stores, false, address -> true);
-                main.put(DESCRIPTOR, encode(wanted));
-            }
-        }
+    static void checkLayout(StoreConfig config, Function<URI, ObjectStore> stores) {
+        requireDistinct(config);
+        checkClaims(config, stores, false, address -> true);
     }
 
     private static void requireDistinct(StoreConfig config) {
@@ -207,7 +206,7 @@ final class LayoutDescriptor {
     private static byte[] encode(StoreConfig config) {
         try {
             return (config.uploads().isEmpty() ? DESCRIPTOR_FORMAT : WITH_UPLOADS_FORMAT)
-                    .seal(JSON.writeValueAsBytes(new Stored(config.log(), config.data(), config.uploads())));
+                    .seal(JSON.writeValueAsBytes(Stored.of(config)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -217,14 +216,13 @@ final class LayoutDescriptor {
         String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT)
                 .orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
         try {
-            Stored stored = JSON.readValue(json, Stored.class);
-            return new StoreConfig(address, stored.log(), stored.data(), stored.uploads());
+            return JSON.readValue(json, Stored.class).at(address);
         } catch (IOException e) {
             throw new DamagedObjectException(main.uriOf(DESCRIPTOR), "it is not a store layout", e);
         }
     }
 
-    private static String describe(StoreConfig config) {
+    static String describe(StoreConfig config) {
         return (config.log() == null ? "no log store" : "the log store " + config.log()) + " and "
                 + (config.data().isEmpty() ? "no further data stores" : "the data stores " + config.data())
                 + (config.uploads().isEmpty() ? "" : ", and the upload stores " + config.uploads());

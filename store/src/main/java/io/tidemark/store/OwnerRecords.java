@@ -1,15 +1,8 @@
 package io.tidemark.store;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -19,23 +12,26 @@ import java.util.Optional;
  * layout/owners/N = envelope("TMOW", 1, json({"main": {"address": uri, "claimEtag": text}, "store": uri, "mark": text, "settled": bool}))
  * </pre>
  */
-record OwnerRecords(ObjectStore store) {
+final class OwnerRecords {
     private static final String FOLDER = LayoutDescriptor.FOLDER + "owners/";
     private static final Envelope FORMAT = new Envelope("TMOW", 1);
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     /**
      * @param store the address under which that main store knew this one, so that a copy of this one shows
-     * @param mark names an object that was put into the main store just before
+     * @param mark names an object that is put into the main store along with the record, if it can be reached
      * @param settled false for a bid, which the owner's nodes may still turn down
      */
     record Owner(StorePlace.Main main, URI store, String mark, boolean settled) {}
 
+    private final NumberedRecords<Owner> records;
+
+    OwnerRecords(ObjectStore store) {
+        records = new NumberedRecords<>(store, FOLDER, FORMAT, Owner.class);
+    }
+
     /** The newest first. */
     List<ObjectInfo> list() {
-        return store.list(FOLDER, Integer.MAX_VALUE).stream()
-                .sorted(Comparator.comparing(ObjectInfo::location).reversed())
-                .toList();
+        return records.list();
     }
 
     Optional<Owner> owner(List<ObjectInfo> listed) {
@@ -43,27 +39,11 @@ record OwnerRecords(ObjectStore store) {
     }
 
     Owner read(ObjectInfo listed) {
-        String uri = store.uriOf(listed.location());
-        try {
-            return JSON.readValue(
-                    StandardCharsets.UTF_8
-                            .decode(FORMAT.open(store.get(listed.location()), uri))
-                            .toString(),
-                    Owner.class);
-        } catch (IOException e) {
-            throw new DamagedObjectException(uri, "it is not a record of a store's owner", e);
-        }
+        return records.read(listed);
     }
 
     /** Does nothing if another record has followed those that were listed. */
     void append(List<ObjectInfo> listed, Owner next) {
-        long number =
-                listed.isEmpty() ? 1 : Long.parseLong(listed.get(0).location().substring(FOLDER.length())) + 1;
-        try {
-            store.putIfAbsent(
-                    FOLDER + String.format(Locale.ROOT, "%010d", number), FORMAT.seal(JSON.writeValueAsBytes(next)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        records.append(listed, next);
     }
 }

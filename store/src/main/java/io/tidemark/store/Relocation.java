@@ -1,48 +1,111 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.OwnerRecords.Owner;
 import java.net.URI;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
- * Whether a main store may name copies of its further stores in place of the recorded ones. Only a copy of the main store may,
- * since the original's nodes would go on with the old ones.
+ * Gives a main store copies of its further stores in place of the recorded ones. Only a fresh copy of the main store may have
+ * them, since nodes that have run on it have committed to the recorded ones.
  */
-record Relocation(StoreConfig recorded, StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
-    boolean hasTheSameShape() {
-        return (recorded.log() == null) == (wanted.log() == null)
-                && recorded.data().size() == wanted.data().size()
-                && recorded.uploads().size() == wanted.uploads().size();
-    }
+record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
+    private static final String IN_USE =
+            "Give only the main store's address. Further stores can move only with a fresh copy"
+                    + " of the main store at a new address.";
 
-    boolean isOfACopy() {
-        return IntStream.range(1, recorded.addresses().size())
-                .allMatch(i ->
-                        mayMove(recorded.addresses().get(i), wanted.addresses().get(i)));
-    }
-
-    /** A backup from an older release names no owner, but the store that it was taken from may by now. */
-    private boolean mayMove(URI from, URI to) {
-        return from.equals(to)
-                || ownerOf(to).or(() -> ownerOf(from)).filter(this::isAnother).isPresent();
-    }
-
-    private boolean isAnother(Owner owner) {
-        return new StorePlace(wanted.main(), stores.apply(wanted.main()), scheduler)
-                        .lookAt(owner.main().address())
-                != StorePlace.Sighting.ITSELF;
-    }
-
-    private static Optional<Owner> ownerOf(URI address) {
-        try (ObjectStore store = Stores.openPlain(address)) {
-            OwnerRecords records = new OwnerRecords(store);
-            return records.owner(records.list());
-        } catch (TidemarkException away) {
-            return Optional.empty();
+    /** Returns once the descriptor may be written. Throws {@code invalid} if the recorded layout stands. */
+    void carryOut(StoreConfig recorded) {
+        if ((recorded.log() == null) != (wanted.log() == null)
+                || recorded.data().size() != wanted.data().size()
+                || recorded.uploads().size() != wanted.uploads().size()) {
+            throw refuse(recorded, "Give only the main store's address.");
         }
+        Homes homes = new Homes(place(wanted.main()));
+        StoreConfig last = homes.layout().orElse(recorded);
+        if (last.addresses().equals(wanted.addresses())) {
+            // The move was cut short, or the descriptor was put back from an earlier backup.
+            LayoutDescriptor.checkLayout(wanted, stores);
+            return;
+        }
+        if (homes.isInUseHere()) {
+            throw refuse(last, IN_USE);
+        }
+        try {
+            LayoutDescriptor.checkLayout(wanted, stores);
+        } catch (TidemarkException noCopy) {
+            // A node must not wait for a store that was named by mistake.
+            throw refuse(last, "Give only the main store's address, or copies of those stores. " + noCopy.getMessage());
+        }
+        Tenancies tenancies = new Tenancies(wanted, stores, address -> {}, scheduler);
+        tenancies.requireNoOtherOwnerInSight();
+        for (int i = 1; i < last.addresses().size(); i++) {
+            URI from = last.addresses().get(i);
+            URI to = wanted.addresses().get(i);
+            if (!from.equals(to)) {
+                requireMovable(last, from, to);
+            }
+        }
+        tenancies.acquireEvery();
+        homes.settle(wanted);
+    }
+
+    private void requireMovable(StoreConfig last, URI from, URI to) {
+        Optional<Owner> ofTarget = ownerOf(stores.apply(to));
+        boolean isCopy = ofTarget.filter(owner -> place(to).isAt(owner.store())).isEmpty();
+        if (ofTarget.filter(this::isThisMainStore).isPresent()) {
+            if (isCopy) {
+                throw refuse(last, IN_USE);
+            }
+        } else if (!isCopy) {
+            throw refuse(
+                    last,
+                    to + " is no fresh copy, since another main store has used it. Copy it from the backup again.");
+        }
+        Optional<Owner> ofSource;
+        try (ObjectStore source = Stores.openPlain(from)) {
+            source.get(LayoutDescriptor.CLAIM);
+            ofSource = ownerOf(source);
+        } catch (TidemarkException e) {
+            if (e instanceof DeniedException && ofTarget.isEmpty()) {
+                throw e;
+            }
+            // It is lost, as it may be in a restore.
+            return;
+        }
+        if (ofSource.filter(this::isThisMainStore).isPresent()) {
+            throw refuse(last, IN_USE);
+        }
+        if (ofSource.isEmpty() && ofTarget.isEmpty()) {
+            throw refuse(
+                    last,
+                    "Only an older release has used " + from
+                            + ", so nothing shows that this main store is a copy. Start one"
+                            + " node of this release on the original, or if that is lost, delete "
+                            + LayoutDescriptor.CLAIM
+                            + " in " + from + ".");
+        }
+    }
+
+    private boolean isThisMainStore(Owner owner) {
+        return place(wanted.main()).isAt(owner.main().address());
+    }
+
+    private StorePlace place(URI address) {
+        return new StorePlace(address, stores.apply(address), scheduler);
+    }
+
+    private static Optional<Owner> ownerOf(ObjectStore store) {
+        OwnerRecords records = new OwnerRecords(store);
+        return records.owner(records.list());
+    }
+
+    private TidemarkException refuse(StoreConfig recorded, String advice) {
+        return ErrorCode.INVALID.error("Cannot open " + wanted.main() + " with " + LayoutDescriptor.describe(wanted)
+                + ": it was set up with " + LayoutDescriptor.describe(recorded) + ". " + advice);
     }
 }

@@ -45,13 +45,20 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler) {
     }
 
     String mark() {
-        String mark = scheduler.uniqueName();
+        return mark(scheduler.uniqueName());
+    }
+
+    String mark(String mark) {
         store.put(MARKS + mark, new Envelope("TMMK", 1).seal(new byte[0]));
         return mark;
     }
 
     boolean has(String mark) {
         return store.stat(MARKS + mark).isPresent();
+    }
+
+    boolean isAt(URI other) {
+        return lookAt(other) == Sighting.ITSELF;
     }
 
     /** Only reads at the other address. */

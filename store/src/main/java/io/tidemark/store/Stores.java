@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
@@ -16,10 +18,17 @@ public final class Stores {
      * refused if they give another layout.
      */
     public static ClusterStore open(StoreConfig config) {
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            return open(config, scheduler);
+        }
+    }
+
+    /** The scheduler is used only during the call. */
+    static ClusterStore open(StoreConfig config, Scheduler scheduler) {
         Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
-            StoreConfig layout = LayoutDescriptor.establish(config, stores);
+            StoreConfig layout = LayoutDescriptor.establish(config, stores, scheduler);
             ClusterStore cluster =
                     new ClusterStore(layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address));
             try {

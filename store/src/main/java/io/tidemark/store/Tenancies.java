@@ -57,8 +57,12 @@ public final class Tenancies {
      */
     public void acquire() {
         enforced = true;
-        Map<URI, CompletableFuture<?>> attempts = new LinkedHashMap<>();
-        byAddress.forEach((address, tenancy) -> attempts.put(address, scheduler.start(tenancy::require)));
+        if (byAddress.isEmpty()) {
+            return;
+        }
+        Homes homes = new Homes(new StorePlace(config.main(), stores.apply(config.main()), scheduler));
+        homes.requireLayout(config);
+        Map<URI, CompletableFuture<?>> attempts = startAttempts();
         scheduler.awaitDone(
                 CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
         attempts.forEach((address, attempt) -> {
@@ -73,6 +77,25 @@ public final class Tenancies {
                 }
             }
         });
+        if (!homes.isInUseHere()) {
+            homes.settle(config);
+        }
+    }
+
+    /** For a move, which must not be recorded while any store may still be refused. */
+    void acquireEvery() {
+        startAttempts().values().forEach(scheduler::await);
+    }
+
+    /** Changes no record, so that a node which one store refuses has not taken another. */
+    void requireNoOtherOwnerInSight() {
+        byAddress.values().forEach(Tenancy::requireNoOtherOwnerInSight);
+    }
+
+    private Map<URI, CompletableFuture<?>> startAttempts() {
+        Map<URI, CompletableFuture<?>> attempts = new LinkedHashMap<>();
+        byAddress.forEach((address, tenancy) -> attempts.put(address, scheduler.start(tenancy::require)));
+        return attempts;
     }
 
     /** For servers, so that no commit waits for a renewal, and an idle cluster still turns bids down. */

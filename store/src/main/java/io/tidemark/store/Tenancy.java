@@ -8,6 +8,7 @@ import io.tidemark.store.StorePlace.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ final class Tenancy {
     static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration LEASE = Duration.ofSeconds(4);
     private static final Duration BID_WAIT = Duration.ofSeconds(6);
+    private static final Duration BIDDER_CHECK = Duration.ofSeconds(1);
 
     /** @param newest the newest record, if that is the owner's */
     private record Lease(Owner owner, Optional<ObjectInfo> newest, long sinceNanos) {}
@@ -66,19 +68,36 @@ final class Tenancy {
                 return;
             }
             Owner owner = records.owner(listed).orElse(known);
-            if (!owner.equals(known) && !isOwn(owner)) {
+            if (!owner.main().equals(known.main()) && !isOwn(owner)) {
                 throw lose("The store " + further.address() + " now belongs to the main store "
                         + owner.main().address() + ". Stop this node, or start it with that address.");
             }
             if (newest.map(records::read)
-                    .filter(last -> last.equals(owner) || isOwn(last))
+                    .filter(last -> last.equals(owner) || isSoonSeenToBeOwn(last))
                     .isPresent()) {
                 lease = new Lease(owner, newest, startNanos);
                 return;
             }
             // That turns a bid down, or makes up for records that a restore took away.
-            records.append(listed, newRecord(true));
+            records.append(listed, repeated(owner));
         }
+    }
+
+    void requireNoOtherOwnerInSight() {
+        records.owner(records.list()).ifPresent(this::isOwnUnderAnotherName);
+    }
+
+    /** A bid comes just when the main store is away or hangs, and must be turned down in time all the same. */
+    private boolean isSoonSeenToBeOwn(Owner bidder) {
+        CompletableFuture<Boolean> own = scheduler.fork(() -> isOwn(bidder));
+        return scheduler.awaitDone(own, BIDDER_CHECK) && !own.isCompletedExceptionally() && scheduler.await(own);
+    }
+
+    /** Does not wait for the main store. The mark is new, since the bidder's copy has the old one. */
+    private Owner repeated(Owner owner) {
+        String mark = scheduler.uniqueName();
+        CompletableFuture<String> unused = scheduler.fork(() -> main.mark(mark));
+        return new Owner(owner.main(), further.fullAddress(), mark, true);
     }
 
     private Owner acquire() {

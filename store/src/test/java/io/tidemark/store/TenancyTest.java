@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,6 +142,90 @@ class TenancyTest {
     }
 
     @Test
+    void aRunningNodeTurnsABidDownWhileItsMainStoreIsAway() throws IOException {
+        ObjectStore main = Stores.openPlain(at("main"));
+        main.get(LayoutDescriptor.CLAIM);
+        Tenancy running = new Tenancy(
+                new StorePlace(at("main"), main, clock),
+                new StorePlace(at("data"), Stores.openPlain(at("data")), clock),
+                () -> {},
+                clock);
+        running.require();
+        move("main", "unmounted");
+        duringABid = running::renew;
+
+        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> start("copy"));
+        move("unmounted", "main");
+        original.guarded(at("data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void aRestoredClusterNeverGoesBackToItsOldStoreOrToAnotherCopyOfIt() throws IOException {
+        copy("data", "spare data");
+        restoreBoth();
+        assertRefusedWithNoChange("was set up with", "copy", "data");
+        assertRefusedWithNoChange("was set up with", "copy", "spare data");
+
+        move("copied data", "unmounted");
+        assertRefusedWithNoChange("was set up with", "copy", "spare data");
+        move("unmounted", "copied data");
+        start("copy", "copied data");
+    }
+
+    @Test
+    void aMainStoreThatTookItsStoresOverKeepsThemWhileTheyAreAway() throws IOException {
+        copy("data", "spare data");
+        move("main", "lost");
+        start("copy");
+        move("data", "unmounted");
+        assertRefusedWithNoChange("was set up with", "copy", "spare data");
+    }
+
+    @Test
+    void aTrialsStoreGoesNeitherToTheOriginalNorToAnotherCopy() throws IOException {
+        copy("data", "copied data");
+        start("copy", "copied data");
+        copy("main", "second copy");
+        assertRefusedWithNoChange("was set up with", "main", "copied data");
+        move("copy", "lost");
+        assertRefusedWithNoChange("was set up with", "main", "copied data");
+        assertRefusedWithNoChange("no fresh copy", "second copy", "copied data");
+        start("main", "data");
+    }
+
+    @Test
+    void aCopyThatWasGivenOnlySomeCopiesCanStillBeGivenAll() throws IOException {
+        start("wide", "one", "two");
+        List.of("wide", "one", "two").forEach(name -> copy(name, "copied " + name));
+        assertRefusedWithNoChange("is still there", "copied wide", "copied one", "two");
+        start("copied wide", "copied one", "copied two");
+    }
+
+    @Test
+    void aDescriptorFromBeforeAMoveIsRefusedUntilTheRightStoresAreGiven() throws IOException {
+        restoreBoth();
+        Files.write(
+                folder.resolve("copy/layout/descriptor"), Files.readAllBytes(folder.resolve("lost/layout/descriptor")));
+        assertRefusedWithNoChange("has moved on to", "copy");
+        assertRefusedWithNoChange("has moved on to", "copy", "data");
+
+        start("copy", "copied data");
+        start("copy").guarded(at("copied data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void storesThatNameNoOwnerMoveOnlyOnceTheOriginalsAreGone() throws IOException {
+        Stores.open(new StoreConfig(at("old"), null, List.of(at("old data")))).close();
+        copy("old data", "restored data");
+        assertRefusedWithNoChange("Only an older release", "old", "restored data");
+
+        move("old", "restored");
+        move("old data", "lost");
+        start("restored", "restored data");
+        start("restored");
+    }
+
+    @Test
     void aLostDescriptorIsDamageEvenIfTheMainStoreHoldsNoTable() throws IOException {
         Files.delete(folder.resolve("main/layout/descriptor"));
         assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> start("main"));
@@ -156,10 +241,36 @@ class TenancyTest {
         start("lake");
     }
 
+    private void restoreBoth() throws IOException {
+        copy("data", "copied data");
+        move("main", "lost");
+        start("copy", "copied data");
+    }
+
+    private void assertRefusedWithNoChange(String why, String main, String... data) throws IOException {
+        List<String> before = everyFile();
+        assertFails(ErrorCode.INVALID, why, () -> start(main, data));
+        assertThat(everyFile()).isEqualTo(before);
+    }
+
+    private List<String> everyFile() throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(file -> file + " " + file.toFile().length() + " "
+                            + file.toFile().lastModified())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void move(String from, String to) throws IOException {
+        Files.move(folder.resolve(from), folder.resolve(to));
+    }
+
     private Tenancies start(String main, String... data) {
         StoreConfig wanted = new StoreConfig(
                 at(main), null, List.of(data).stream().map(this::at).toList());
-        try (ClusterStore opened = Stores.open(wanted)) {
+        try (ClusterStore opened = Stores.open(wanted, clock)) {
             Tenancies tenancies = new Tenancies(opened.config(), Stores::openPlain, address -> {}, clock);
             tenancies.acquire();
             return tenancies;
