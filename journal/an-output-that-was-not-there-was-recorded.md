@@ -19,6 +19,6 @@ As a failed report, the task goes to another worker, and the first is set aside.
 **Cost.** One HEAD for each object that a task writes, before the next step of its job: about three more round trips in a round of settling. One for each file of an Iceberg commit and for each file's keys, side by side, and one for each compaction when it expires.
 Commits of parts cost nothing more. A table whose compacted file is lost keeps all its later history until the file is restored or given up.
 
-**Not covered.** An object of the right length with wrong bytes. Readers' checksums find that, but cleanup does not read it first.
+**Not covered at first.** An object of the right length with wrong bytes. See [the later fix](a-rotten-output-lost-its-inputs.md).
 
 **Test.** `LostOutputTest`, `WritingTaskTest`, the simulation's `LOST_WRITES` worker and the mutation `output-seen`.

@@ -48,7 +48,7 @@ It comes from reading each caller of the store's `delete` and each record of the
 
 ## Where one guard is still enough to do harm
 
-- An object of the right length with wrong bytes passes both looks. Only reading every output back would find it.
+- An object of the right length with wrong bytes passes the first look. Cleanup [now reads](a-rotten-output-lost-its-inputs.md) a compaction's file back, but no other output.
 - Vectors and logged deletes are looked for once. One that the store loses afterwards has no older copy, like any other object that it loses.
 - `Garbage.namedBy` alone knows what a state names. The simulation checks it against a list of its own after every deletion.
 - A sequencer of 0.3.0 has none of the new guards for as long as it leads.

@@ -1,6 +1,12 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadCache;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
@@ -11,12 +17,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the inputs of a compaction for as long as its output is not whole, since they are then the only copy of its rows.
- * The output may have been lost since its record, or an older release may have recorded it unseen.
+ * Keeps the inputs of a compaction for as long as its output cannot be read, since they are then the only copy of its rows.
+ * The output may have been lost or damaged since its record, or an older release may have recorded it unseen.
  */
 record Replacements(NodeContext node, TableState state) {
     private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
-    private static final int PARALLEL_LOOKS = 32;
+    /** Few, since each takes the buffers of a scan. */
+    private static final int PARALLEL_READS = 2;
+
+    /** A scan holds a page of each column, and a server may have less memory than the worker that wrote them. */
+    private static final int COLUMNS_PER_READ = 16;
 
     /** The furthest horizon, up to the wanted one, that passes no such compaction. */
     long limit(long wanted) {
@@ -26,16 +36,21 @@ record Replacements(NodeContext node, TableState state) {
                 .flatMap(event -> state.files().addedAt(event.instant()).stream())
                 .filter(file -> !file.removed())
                 .toList();
-        return node.scheduler().map(outputs, PARALLEL_LOOKS, this::lastInstantBeforeIfFlawed).stream()
-                .flatMap(Optional::stream)
-                .reduce(wanted, Math::min);
+        for (List<DataFile> group : Groups.ofSize(outputs, PARALLEL_READS)) {
+            Optional<Long> kept = node.scheduler().map(group, PARALLEL_READS, this::lastInstantBeforeIfFlawed).stream()
+                    .flatMap(Optional::stream)
+                    .findFirst();
+            if (kept.isPresent()) {
+                return kept.get();
+            }
+        }
+        return wanted;
     }
 
     private Optional<Long> lastInstantBeforeIfFlawed(DataFile output) {
-        return WholeObjects.flaw(
-                        node.store(),
-                        output.source().location(),
-                        output.source().size())
+        ParquetSource source = output.source();
+        return WholeObjects.flaw(node.store(), source.location(), source.size())
+                .or(() -> damageOf(source))
                 .map(flaw -> {
                     long before = output.addedAt() - 1;
                     LOG.warn(
@@ -45,5 +60,19 @@ record Replacements(NodeContext node, TableState state) {
                             flaw);
                     return before;
                 });
+    }
+
+    /** Reads every row, and with no cache, which would only show what the store once had. */
+    private Optional<String> damageOf(ParquetSource source) {
+        try {
+            ParquetReader reader =
+                    new ParquetFiles(node.store(), node.scheduler(), new ReadCache(node.scheduler(), 0)).open(source);
+            Groups.ofSize(state.schema().columns(), COLUMNS_PER_READ)
+                    .forEach(columns -> reader.rows(columns)
+                            .forEachRemaining(_ -> node.scheduler().giveWay()));
+            return Optional.empty();
+        } catch (DamagedObjectException damage) {
+            return Optional.of(source.location() + " cannot be read: " + damage.problem());
+        }
     }
 }

@@ -115,6 +115,10 @@ final class Auditor implements TableSource {
     }
 
     private void audit(long at) {
+        // Only a story harms a data file, and nothing can then read the instants that have it.
+        if (state.filesAt(at).anyMatch(file -> sabotaged.test(file.source().location()))) {
+            return;
+        }
         model.check(
                 "a scan",
                 at,

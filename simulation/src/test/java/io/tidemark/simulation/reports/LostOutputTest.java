@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.timeline.state.DataFile;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,13 +56,28 @@ class LostOutputTest {
 
     @Test
     void cleanupKeepsTheInputsOfACompactionWhoseOutputIsLost() {
+        assertInputsOutlive((story, output) -> story.cluster.oracle().sabotage(output.location()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cleanupKeepsTheInputsOfACompactionWhoseOutputHasOneWrongByte(boolean inFooter) {
+        assertInputsOutlive((story, output) -> {
+            // Servers now have the sound file in their caches.
+            story.client.read(null, ReadOptions.LATEST, Duration.ZERO);
+            int inFirstPage = 12;
+            story.cluster.oracle().corrupt(output.location(), inFooter ? (int) output.size() - 20 : inFirstPage);
+        });
+    }
+
+    private static void assertInputsOutlive(BiConsumer<Story, ParquetSource> harmToOutput) {
         Story.tell(Story.TAGGED, story -> {
             long first = story.write(row(1, "a"));
             long last = story.write(row(2, "b"));
             story.compact();
             DataFile output =
                     story.state().filesAt(story.state().instant()).findFirst().orElseThrow();
-            story.cluster.oracle().sabotage(output.source().location());
+            harmToOutput.accept(story, output.source());
 
             story.cleanAll();
 
