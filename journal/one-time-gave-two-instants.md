@@ -11,7 +11,7 @@ A new command would need a feature level, so it sends one that earlier releases 
 
 **Cost.** Such a read takes a call to the sequencer, and waits through a takeover. Reads of earlier times, and of resting tables, do not.
 
-**What remains.** A sequencer whose clock is behind the reading server's can still stamp a commit with a time that was already answered, if no event is later than that time. Closing that takes a record which moves the timeline's time,
+**What remained** ([partly fixed since](a-read-by-time-went-by-the-wrong-clock.md)). A sequencer whose clock is behind the reading server's can still stamp a commit with a time that was already answered, if no event is later than that time. Closing that takes a record which moves the timeline's time,
 and so a feature level. A followed table's times are its source's writers', who stamp a snapshot before they commit it.
 
 **Test.** `TablesTest` for the future, and `StalledTimeTest` for the put.

@@ -287,6 +287,11 @@ class TablesTest {
         String next = table.get(read).ok().get("next").asText();
         table.erase("id\nb\n");
         assertThat(table.get(read + "&after=" + next).column("id")).containsExactly("b");
+
+        // One time no longer moves on to a newer instant, so it takes another to show that a later page resolves none.
+        String later = "/rows?at_time=" + Instant.now();
+        assertThat(table.get(later).column("id")).containsExactly("a");
+        assertThat(table.get(later + "&limit=1&after=" + next).column("id")).containsExactly("b");
     }
 
     @Test

@@ -14,12 +14,6 @@ import java.time.Duration;
     @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
 })
 public interface FollowCommand extends Command {
-    /**
-     * For any table: returns once the sequencer's writes in flight have landed, and records nothing. No file has this
-     * location, and unlike a command of its own, sequencers of earlier releases know it.
-     */
-    Command AWAIT_WRITES = new ExplainLostFile("");
-
     /** For a new table. Returns when it has the source's current snapshot. */
     record BeginFollowing(SourceName source, String uuid) implements FollowCommand {
         @Override
@@ -47,6 +41,9 @@ public interface FollowCommand extends Command {
     record ExplainLostFile(String location) implements FollowCommand {
         @Override
         public long run(Leadership leader) {
+            if (equals(SequencerClock.QUESTION)) {
+                return SequencerClock.answer(leader.term());
+            }
             leader.follower().expireIfRemoved(location);
             return leader.term().state().instant();
         }

@@ -29,7 +29,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Scans, lookups, and the check of one against the other. */
-record ReadRoutes(Server server, Scheduler scheduler) {
+record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
+    ReadRoutes(Server server, Scheduler scheduler) {
+        this(server, scheduler, new TimeTravel(server, scheduler));
+    }
 
     List<Route> routes() {
         return List.of(
@@ -230,6 +233,6 @@ record ReadRoutes(Server server, Scheduler scheduler) {
             // A later page stays at the first one's instant, though the time may stand for a newer one by now.
             return Optional.empty();
         }
-        return Optional.of(new TimeTravel(server, scheduler).instantAt(Paths.table(exchange), moment));
+        return Optional.of(timeTravel.instantAt(Paths.table(exchange), moment));
     }
 }

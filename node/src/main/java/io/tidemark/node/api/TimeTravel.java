@@ -2,18 +2,38 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.command.SequencerClock;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the instant that a time stands for, once no later commit can be stamped with that time. */
-record TimeTravel(Server server, Scheduler scheduler) {
+final class TimeTravel {
     /** A client that asks for its own "now" may be this far ahead. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+    /** What a sequencer has vouched for: nothing after this event gets this time or an earlier one. */
+    private record Passed(String tableId, long lastEvent, long millis) {
+        boolean covers(TableState table, long asked) {
+            return tableId.equals(table.id()) && lastEvent == lastEventOf(table).instant() && asked <= millis;
+        }
+    }
+
+    private final Server server;
+    private final Scheduler scheduler;
+    private final Map<String, Passed> passedByName = new ConcurrentHashMap<>();
+
+    TimeTravel(Server server, Scheduler scheduler) {
+        this.server = server;
+        this.scheduler = scheduler;
+    }
 
     long instantAt(String name, Instant moment) {
         long millis = TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment));
@@ -23,11 +43,8 @@ record TimeTravel(Server server, Scheduler scheduler) {
             awaitPast(moment, millis);
             found = server.source(table).instantAt(millis);
         } else {
-            // The times of events never go back.
-            if (table.history().isEmpty()
-                    || table.history().lastEntry().getValue().timeMillis() <= millis) {
-                awaitPast(moment, millis);
-                table = afterWriteInFlight(name);
+            if (!hasPassed(table, millis)) {
+                table = awaitSequencerPast(name, moment, millis);
             }
             found = table.instantAt(millis);
         }
@@ -38,25 +55,69 @@ record TimeTravel(Server server, Scheduler scheduler) {
         return Math.max(found.getAsLong(), table.horizon());
     }
 
+    /** A followed table's times are its source's, whose clocks cannot be asked. */
     private void awaitPast(Instant moment, long millis) {
         long now = scheduler.nowMillis();
         if (millis > now + LONGEST_WAIT.toMillis()) {
-            throw ErrorCode.INVALID.error(
-                    "Invalid at_time " + moment + ": it is in the future, as this server's time is "
-                            + Instant.ofEpochMilli(now) + ". Leave it out to read the latest instant.");
+            throw inTheFuture(moment, now);
         }
         if (millis >= now) {
             scheduler.sleep(Duration.ofMillis(millis - now + 1));
         }
     }
 
-    /** A batch is stamped before its put. A table with no sequencer takes no commit until a fence has landed. */
-    private TableState afterWriteInFlight(String name) {
-        TableState table = server.table(name);
-        if (table.leader().url().isEmpty()) {
-            return table;
+    /** The times of events never go back. */
+    private boolean hasPassed(TableState table, long millis) {
+        return lastEventOf(table).timeMillis() > millis
+                || (passedByName.get(table.name()) instanceof Passed passed && passed.covers(table, millis));
+    }
+
+    /** The sequencer stamps each batch by its own clock, and before the put. A resting table is woken to get one. */
+    private TableState awaitSequencerPast(String name, Instant moment, long millis) {
+        Duration patience = LONGEST_WAIT;
+        while (true) {
+            TableState asked = server.table(name);
+            long ownMillis = scheduler.nowMillis();
+            OptionalLong told = SequencerClock.millisIn(server.execute(asked, SequencerClock.QUESTION));
+            TableState table = server.table(name);
+            if (!table.id().equals(asked.id())) {
+                continue;
+            }
+            Event last = lastEventOf(table);
+            // A sequencer of 0.3.0 tells no time, but is past its own stamp on an event that was there before it was
+            // asked.
+            Event known = lastEventOf(asked);
+            long now = told.orElse(Math.max(ownMillis, known.timeMillis() - known.behindMillis() + 1));
+            if (millis < now || millis < last.timeMillis()) {
+                passedByName.merge(
+                        name,
+                        new Passed(table.id(), last.instant(), millis),
+                        (old, fresh) -> old.covers(table, millis) ? old : fresh);
+                return table;
+            }
+            if (millis - now > patience.toMillis()) {
+                throw millis > Math.max(ownMillis, last.timeMillis())
+                        ? inTheFuture(moment, now)
+                        : ErrorCode.UNAVAILABLE.error(
+                                "Table '" + name + "' can still get commits with the time " + moment
+                                        + ", since the clock of its sequencer shows only " + Instant.ofEpochMilli(now)
+                                        + ". Try again later, or read by instant, and check the servers' clocks.");
+            }
+            Duration pause = Duration.ofMillis(millis - now + 1);
+            scheduler.sleep(pause);
+            patience = patience.minus(pause);
         }
-        server.execute(table, FollowCommand.AWAIT_WRITES);
-        return server.table(name);
+    }
+
+    private static Event lastEventOf(TableState table) {
+        if (table.history().isEmpty()) {
+            throw ErrorCode.EXPIRED.error("Table '" + table.name() + "' retains no instant with a time");
+        }
+        return table.history().lastEntry().getValue();
+    }
+
+    private static TidemarkException inTheFuture(Instant moment, long nowMillis) {
+        return ErrorCode.INVALID.error("Invalid at_time " + moment + ": it is in the future, as the time is "
+                + Instant.ofEpochMilli(nowMillis) + ". Leave it out to read the latest instant.");
     }
 }
