@@ -77,9 +77,12 @@ public final class Losses {
         insist(() -> client.through(paused).table());
     }
 
+    /** A restart that an earlier fault has put off may fall into the wait, and that server would have read the whole log. */
     private void stopServers() {
-        cluster.servers().forEach(Machine::crash);
-        client.process().sleep(SETTLING);
+        do {
+            cluster.servers().forEach(Machine::crash);
+            client.process().sleep(SETTLING);
+        } while (cluster.servers().stream().anyMatch(server -> server.process().alive()));
     }
 
     private void expectDamage(String what, String location, Runnable request) {
