@@ -1,11 +1,16 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.TablePaths;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The ages that one process has measured. They outlast terms and rests, which may all be shorter than a retention. */
 public final class AgeMemory {
+    private static final int PARALLEL_NOTES = 8;
+
     record OfTable(Sightings instants, FirstListings copiesOfRows) {}
 
     private final Scheduler scheduler;
@@ -13,6 +18,20 @@ public final class AgeMemory {
 
     public AgeMemory(Scheduler scheduler) {
         this.scheduler = scheduler;
+    }
+
+    /** For a process that stops, and would take with it what it has measured since each table's last note. */
+    public void passOn(NodeContext node, Lifetime lifetime) {
+        scheduler.map(
+                byId.keySet().stream().sorted().toList(),
+                PARALLEL_NOTES,
+                id -> lifetime.attempt("Noting the ages of table " + id, () -> {
+                    TablePaths paths = new TablePaths(id);
+                    // A table that was dropped meanwhile has left an empty folder, which nobody would clean again.
+                    if (!node.store().list(paths.root(), 1).isEmpty()) {
+                        InstantAges.writeNote(node, paths, of(id).instants());
+                    }
+                }));
     }
 
     OfTable of(String tableId) {

@@ -2,7 +2,9 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
@@ -11,7 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +34,9 @@ final class InstantAges {
     private final ObjectStore store;
     private final Sightings sightings;
     private final long firstInstant;
+    private final AtomicBoolean noting = new AtomicBoolean();
 
-    /** The notes that the sightings include, or null until this term has looked for any. */
-    private volatile @Nullable List<String> takenIn;
-
+    private volatile boolean notesRead;
     private volatile Duration nextNote = BETWEEN_NOTES;
 
     InstantAges(Term term) {
@@ -52,7 +53,7 @@ final class InstantAges {
     /** The latest instant up to {@code wanted} that has surely been durable for so many seconds, or 0. */
     long lastOlderThan(long seconds, long wanted) {
         sight();
-        if (takenIn == null) {
+        if (!notesRead) {
             term.lifetime().attempt("Reading the ages of table " + term.state().name(), this::readNotes);
         }
         return Math.min(wanted, sightings.lastOlderThan(Duration.ofSeconds(seconds)));
@@ -61,9 +62,11 @@ final class InstantAges {
     void passOnIfDue() {
         TableState state = term.state();
         sightings.keep(Math.min(state.horizon(), state.ledger().voidBefore()), Long.MAX_VALUE);
-        if (sightings.watched().compareTo(nextNote) >= 0) {
-            nextNote = sightings.watched().plus(BETWEEN_NOTES);
+        // Two rounds at once would each leave a note.
+        if (sightings.watched().compareTo(nextNote) >= 0 && noting.compareAndSet(false, true)) {
             term.lifetime().attempt("Noting the ages of table " + state.name(), this::replaceNotes);
+            nextNote = sightings.watched().plus(BETWEEN_NOTES);
+            noting.set(false);
         }
     }
 
@@ -72,13 +75,18 @@ final class InstantAges {
     }
 
     private void replaceNotes() {
-        List<String> replaced = takenIn instanceof List<String> known ? known : readNotes();
-        String location = term.state().paths().ages() + term.scheduler().uniqueName();
-        // If this fails halfway, the next try looks at what is there.
-        takenIn = null;
-        store.put(location, FORMAT.seal(Smile.write(new Note(sightings.agesInMillis()))));
+        // An earlier term's note may have landed since the last look.
+        List<String> replaced = readNotes();
+        writeNote(term.node(), term.state().paths(), sightings);
         store.delete(replaced);
-        takenIn = List.of(location);
+    }
+
+    /** Beside the notes that are there, which the next sequencer joins into one. */
+    static void writeNote(NodeContext node, TablePaths paths, Sightings sightings) {
+        node.store()
+                .put(
+                        paths.ages() + node.scheduler().uniqueName(),
+                        FORMAT.seal(Smile.write(new Note(sightings.agesInMillis()))));
     }
 
     private List<String> readNotes() {
@@ -86,7 +94,10 @@ final class InstantAges {
                 .map(ObjectInfo::location)
                 .toList();
         notes.forEach(this::takeIn);
-        takenIn = notes;
+        notesRead = true;
+        if (notes.size() > 1) {
+            nextNote = Duration.ZERO;
+        }
         return notes;
     }
 

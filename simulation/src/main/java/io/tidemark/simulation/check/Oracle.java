@@ -119,6 +119,15 @@ public final class Oracle implements StoreWatcher {
         objects.delete(List.of(location));
     }
 
+    /** Inverts one byte, as a bad disk may. */
+    public void corrupt(String location, int offset) {
+        world.note(() -> "damaged " + location);
+        sabotaged.add(location);
+        byte[] bytes = objects.get(location).clone();
+        bytes[offset] ^= (byte) 0xff;
+        objects.put(location, bytes);
+    }
+
     /** Work that needs this file may fail, if it names it. */
     public void allowToMiss(String location) {
         hidden.add(location);
@@ -195,14 +204,18 @@ public final class Oracle implements StoreWatcher {
         }
     }
 
-    /** The table's objects that its latest state has no use for. */
+    /** The table's objects that its latest state has no use for. One note of ages is enough. */
     public List<String> garbage() {
+        List<String> noteOfAges = state().header().dropped()
+                ? List.of()
+                : objects.list(state().paths().ages(), 1).stream()
+                        .map(ObjectInfo::location)
+                        .toList();
         return objects.list(state().paths().root(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(location -> !neededAt(state().instant()).contains(location))
                 .filter(location -> !location.startsWith(state().paths().released()))
-                .filter(location -> state().header().dropped()
-                        || !location.startsWith(state().paths().ages()))
+                .filter(location -> !noteOfAges.contains(location))
                 .filter(location -> !isStatisticsOfItsFiles(location))
                 .toList();
     }

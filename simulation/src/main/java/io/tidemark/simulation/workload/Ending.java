@@ -25,8 +25,12 @@ final class Ending {
     private static final int MOST_VERIFICATIONS = 50;
 
     private static final int MOST_SECONDS_TO_CLEAN = 900;
-    private static final int SECONDS_BETWEEN_STANDSTILLS = 10;
-    private static final Duration STANDSTILL = Duration.ofHours(2);
+
+    /**
+     * A retention passes at each of these seconds: one for what the run left, one for the files that its last compactions
+     * replace, and one for those that are rewritten because the first has passed.
+     */
+    private static final List<Integer> STANDSTILLS = List.of(20, 80, 320);
 
     private final Cluster cluster;
     private final Oracle oracle;
@@ -69,12 +73,23 @@ final class Ending {
             }
             Violation.unless(seconds < MOST_SECONDS_TO_CLEAN, () -> "No progress: Garbage: " + left);
             client.process().sleep(Duration.ofSeconds(1));
-            if (seconds % SECONDS_BETWEEN_STANDSTILLS == 0) {
-                // A retention passes only in real time, which takes no steps while every machine stands still.
-                cluster.machines().forEach(machine -> machine.process().pauseFor(STANDSTILL));
-                client.process().sleep(STANDSTILL);
+            if (STANDSTILLS.contains(seconds)) {
+                passOneRetention();
             }
         }
+    }
+
+    /** A retention passes only in real time, which takes no steps while every machine stands still. */
+    private void passOneRetention() {
+        Duration longest = Duration.ofSeconds(tables.stream()
+                .map(table -> table.state().header().retention())
+                .mapToLong(retention -> Math.max(retention.instantSeconds(), retention.requestSeconds()))
+                .max()
+                .orElseThrow());
+        // Ages are rounded down, by up to a twentieth.
+        Duration standstill = longest.plus(longest.dividedBy(20));
+        cluster.machines().forEach(machine -> machine.process().pauseFor(standstill));
+        client.process().sleep(standstill);
     }
 
     /** By now that includes every file that compaction has replaced. */

@@ -59,6 +59,23 @@ class WrongClockTest {
     }
 
     @Test
+    void aServerThatStopsPassesOnTheAgesThatItHasMeasured() {
+        tell(story -> {
+            story.write(row(1, "a"));
+            long replacing = story.write(row(1, "b"));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            story.write(row(2, "c"));
+            story.client.process().sleep(Duration.ofSeconds(30));
+            story.cluster.servers().forEach(Machine::shutDown);
+            story.client.process().sleep(Duration.ofSeconds(2));
+            restartServers(story);
+
+            story.client.execute(new Clean(25L, false));
+            assertThat(story.state().horizon()).isGreaterThanOrEqualTo(replacing);
+        });
+    }
+
+    @Test
     void aPlannersSlowClockDoesNotHaveItsCopyOfRowsDeletedUnderItsQuery() {
         tell(story -> {
             long instant = story.write(row(1, "a"));

@@ -311,8 +311,11 @@ public final class Server implements AutoCloseable {
     public void handOver() {
         host.candidacy().end();
         Scheduler scheduler = host.node().scheduler();
-        CompletableFuture<?>[] each = tables.all().stream()
-                .map(table -> scheduler.start(table.takeovers()::handOver))
+        Runnable passOnAges = () -> host.node().ages().passOn(host.node(), host.lifetime());
+        CompletableFuture<?>[] each = Stream.concat(
+                        tables.all().stream().<Runnable>map(table -> table.takeovers()::handOver),
+                        Stream.of(passOnAges))
+                .map(scheduler::start)
                 .toArray(CompletableFuture<?>[]::new);
         scheduler.awaitDone(CompletableFuture.allOf(each), LONGEST_HAND_OVER);
     }
