@@ -4,8 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Map;
+import org.apache.iceberg.SchemaParser;
 
 /**
  * What the timeline knows of a snapshot's files, which an export holds against what it reads. Manifests have no
@@ -19,10 +23,13 @@ public record ExportInventory(JsonNode served) {
     private static final String DEAD_ROWS = "dead-rows";
     private static final String FOOTER_CHECKSUM = "footer-checksum";
     private static final String DIGEST = "digest";
+    private static final String PATH_VALUES = "path-values";
 
     static ObjectNode entry(ParquetSource committed, long deadRows) {
-        return Json.object()
-                .put(DEAD_ROWS, deadRows)
+        ObjectNode entry = Json.object();
+        ObjectNode values = entry.putObject(PATH_VALUES);
+        committed.binding().constants().forEach((id, text) -> values.put(id.toString(), text));
+        return entry.put(DEAD_ROWS, deadRows)
                 .put(FOOTER_CHECKSUM, committed.footerChecksum())
                 .put(DIGEST, committed.digest());
     }
@@ -52,6 +59,30 @@ public record ExportInventory(JsonNode served) {
                 || (digest != null && !digest.equals(entry.path(DIGEST).asText(digest)))) {
             throw new DamagedObjectException(path, "it is not the file that was committed");
         }
+        if (entry.has(PATH_VALUES)
+                && !areSame(entry.get(PATH_VALUES), found.binding().constants())) {
+            throw new DamagedObjectException(path, "its manifest gives it other values than its path had");
+        }
+    }
+
+    /** A path may spell a value otherwise, as 07 for 7. */
+    private boolean areSame(JsonNode committed, Map<Integer, String> listed) {
+        return committed.size() == listed.size()
+                && listed.entrySet().stream().allMatch(value -> {
+                    String text = committed.path(value.getKey().toString()).textValue();
+                    return text != null
+                            && (text.equals(value.getValue())
+                                    || respelled(value.getKey(), text).equals(value.getValue()));
+                });
+    }
+
+    private String respelled(int columnId, String text) {
+        Type type = IcebergSchemas.columnsOf(SchemaParser.fromJson(served.at("/schemas/0"))).stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElseThrow()
+                .type();
+        return Values.text(type, Values.parse(type, text));
     }
 
     private JsonNode entryOf(String path) {
