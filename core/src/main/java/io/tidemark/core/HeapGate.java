@@ -6,8 +6,9 @@ import java.util.function.Supplier;
 
 /** Lets large pieces of work whose need is known take turns in an eighth of the process's heap. */
 public final class HeapGate {
+    public static final long CAPACITY = Runtime.getRuntime().maxMemory() / 8;
+
     private static final long FREE_BYTES = 4 << 20;
-    private static final long CAPACITY = Runtime.getRuntime().maxMemory() / 8;
     private static final Duration PAUSE = Duration.ofMillis(10);
     private static final AtomicLong HELD = new AtomicLong();
 

@@ -1,7 +1,6 @@
 package io.tidemark.format.parquet;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.HeapGate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
@@ -50,12 +49,6 @@ final class ValueCheck {
     private static final long NANOS_PER_DAY = Duration.ofDays(1).toNanos();
     private static final String HAS_NULLS = "has nulls, but the table requires a value";
 
-    /** A chunk is read a page at a time, so a longer one needs no more than this. */
-    private static final long MOST_BYTES_PER_READER = 16 << 20;
-
-    /** Stored, decompressed, as a dictionary and decoded. */
-    private static final int COPIES_OF_A_PAGE = 4;
-
     private final StoredFile file;
     private final FileMetaData metadata;
     private final Scheduler scheduler;
@@ -96,23 +89,23 @@ final class ValueCheck {
         boolean levelsMatter = !source.nullLevels().isEmpty()
                 && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
         ChunkValues.Visitor check =
-                column == null ? null : checkBounds(chunk, statistics, column.type(), source.neverNull());
+                column == null ? null : checkBounds(chunk, stored, statistics, column.type(), source.neverNull());
         if (check == null && !levelsMatter) {
             return;
         }
-        BitSet levels = HeapGate.during(
-                scheduler,
-                Math.min(MOST_BYTES_PER_READER, COPIES_OF_A_PAGE * stored.getTotal_uncompressed_size()),
-                "the pages of " + file.location(),
-                () -> ChunkValues.visit(file, chunk, check == null ? (bytes, start, length) -> {} : check));
+        BitSet levels = visit(chunk, stored, check == null ? (bytes, start, length) -> {} : check);
         if (source.nullLevels().stream().anyMatch(levels::get)) {
             throw refuse(chunk.leaf(), HAS_NULLS);
         }
     }
 
+    private BitSet visit(Chunk chunk, ColumnMetaData stored, ChunkValues.Visitor visitor) {
+        return ChunkTurn.visit(file, chunk, stored.getTotal_uncompressed_size(), scheduler, visitor);
+    }
+
     /** Returns the check that each value must pass, or null if the statistics settle it. */
     private ChunkValues.@Nullable Visitor checkBounds(
-            Chunk chunk, Statistics statistics, Type type, boolean neverNull) {
+            Chunk chunk, ColumnMetaData stored, Statistics statistics, Type type, boolean neverNull) {
         Leaf leaf = chunk.leaf();
         Kind kind = leaf.meaning().kind();
         if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
@@ -127,7 +120,7 @@ final class ValueCheck {
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
         boolean mustRead = (boundsMatter && !bounded) || anyValueCanFail(kind, type);
         if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE)) {
-            findHiddenNaN(chunk, statistics);
+            findHiddenNaN(chunk, stored, statistics);
         }
         if (!mustRead && !boundsMatter) {
             return null;
@@ -152,12 +145,12 @@ final class ValueCheck {
     }
 
     /** Bounds leave NaN out, and where they are equal Arrow takes every value for that one. */
-    private void findHiddenNaN(Chunk chunk, Statistics statistics) {
+    private void findHiddenNaN(Chunk chunk, ColumnMetaData stored, Statistics statistics) {
         Conversion conversion = Objects.requireNonNull(Conversions.of(chunk.leaf(), Type.Primitive.DOUBLE));
         int width = chunk.leaf().width();
         double least = (Double) conversion.value(statistics.getMin_value(), 0, width);
         if (quirk == null && least == (Double) conversion.value(statistics.getMax_value(), 0, width)) {
-            ChunkValues.visit(file, chunk, (bytes, start, length) -> {
+            visit(chunk, stored, (bytes, start, length) -> {
                 if (((Double) conversion.value(bytes, start, length)).isNaN()) {
                     quirk = "the statistics of '" + chunk.leaf().name() + "' hide a NaN";
                 }

@@ -4,19 +4,28 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.ReadCache;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file with a value that no read could give is refused. If one got in earlier, only its row is lost. */
@@ -52,6 +61,47 @@ class UnreadableValuesTest {
                 .rowsSkipping(schema.columns(), i -> i % 3 == 1)
                 .forEachRemaining(rows::add);
         assertThat(rows).hasSize(300).endsWith(new Object[] {"FRANCE"}, new Object[0], new Object[] {"SPAIN"});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNCOMPRESSED,true", "SNAPPY,true", "ZSTD,true", "GZIP,false"})
+    void aLargePageIsCheckedToItsEndAndInBlocksIfItsCodecAllows(CompressionCodecName codec, boolean inBlocks)
+            throws IOException {
+        int rows = 26_000;
+        Random random = new Random(1);
+        fixture.writeForeign(
+                folder.resolve(NAME),
+                "optional binary good (STRING); optional binary bad (STRING);",
+                options -> options.withDictionaryEncoding(false)
+                        .withCompressionCodec(codec)
+                        .withPageSize(64 << 20)
+                        .withPageRowCountLimit(rows),
+                rows,
+                (row, i) -> {
+                    byte[] noise = new byte[750];
+                    random.nextBytes(noise);
+                    byte[] text = Base64.getEncoder().encode(noise);
+                    if (i % 100 != 0) {
+                        row.add("good", Binary.fromConstantByteArray(text));
+                        row.add("bad", Binary.fromConstantByteArray(i == rows - 1 ? noise : text));
+                    }
+                });
+        AtomicLong longestRead = new AtomicLong();
+        ObjectStore watched = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
+                    if (arguments != null && arguments[0] instanceof Slice slice) {
+                        longestRead.accumulateAndGet(slice.length(), Math::max);
+                    }
+                    return method.invoke(fixture.store, arguments);
+                });
+        ParquetFiles files = new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 1 << 20));
+
+        assertThat(files.inspect(NAME, Fixture.schema("good string", "bad binary"))
+                        .rows())
+                .isEqualTo(rows);
+        assertThat(longestRead.get() <= 4 << 20).isEqualTo(inBlocks);
+        assertThatThrownBy(() -> files.inspect(NAME, Fixture.schema("good string", "bad string")))
+                .hasMessageContainingAll("'bad'", "not UTF-8");
     }
 
     @Test

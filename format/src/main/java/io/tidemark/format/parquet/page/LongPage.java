@@ -14,8 +14,10 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -80,6 +82,67 @@ public final class LongPage {
                 && leaf.maxRepetition() == 0
                 && leaf.maxDefinition() <= 1
                 && leaf.physical() != Physical.BOOLEAN;
+    }
+
+    /**
+     * Gives each value of a chunk of such pages, with its length. Returns the definition levels at which a value is
+     * missing, or null if the chunk must be decoded whole after all.
+     */
+    public static @Nullable BitSet visitAll(
+            StoredFile file, Chunk chunk, Allowance memory, ObjIntConsumer<byte[]> visitor) {
+        if (!mayBe(chunk, chunk.end() - chunk.start())) {
+            return null;
+        }
+        BitSet levels = new BitSet();
+        HighWater valueMemory = new HighWater(memory);
+        long start = chunk.start();
+        try {
+            for (int rowsLeft = chunk.rows(); rowsLeft > 0; ) {
+                byte[] first = file.read(start, Math.min(chunk.end(), start + PageBytes.LEAST_READ_BYTES));
+                Window window = new Window(file, start, chunk.end(), ByteBuffer.wrap(first));
+                PageHeader header = new PageStream(chunk, window, 0, null, new Page(memory)).readHeader();
+                Extent extent = new Extent(
+                        start, window.position() + header.getCompressed_page_size(), PageDecoder.entries(header));
+                rowsLeft -= extent.rows();
+                if (extent.rows() <= 0 || rowsLeft < 0 || (rowsLeft > 0 && extent.end() == chunk.end())) {
+                    return null;
+                }
+                if (new LongPage(file, chunk, extent, new int[0], null)
+                        .visit(header, window, memory, valueMemory, visitor)) {
+                    levels.set(0);
+                }
+                start = extent.end();
+            }
+            return levels;
+        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException amiss) {
+            return null;
+        }
+    }
+
+    /** Returns whether the page has nulls. */
+    private boolean visit(
+            PageHeader header, Window window, Allowance memory, HighWater valueMemory, ObjIntConsumer<byte[]> visitor)
+            throws IOException {
+        requirePlain(header);
+        try (PageBytes bytes =
+                new PageBytes(chunk, window, header.getUncompressed_page_size(), extent.end(), blocks, 0)) {
+            bytes.expectToReadTo(extent.end());
+            bytes.begin();
+            RoaringBitmap nulls = readNulls(bytes, memory);
+            byte[] value = {};
+            for (int left = extent.rows() - nulls.getCardinality(); left > 0; left--) {
+                int length = chunk.leaf().width() > 0 ? chunk.leaf().width() : bytes.readLength();
+                if (length > value.length) {
+                    value = valueMemory.reach(length, () -> new byte[length]);
+                }
+                bytes.read(value, 0, length);
+                visitor.accept(value, length);
+            }
+            if (bytes.finish() != header.getCrc() && header.isSetCrc()) {
+                throw new IOException("it does not match its checksum");
+            }
+            return !nulls.isEmpty();
+        }
     }
 
     /** What {@link #pick} needs. With no map it is one read, from the page's start. */

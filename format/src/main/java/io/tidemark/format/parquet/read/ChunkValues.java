@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.page.Page;
@@ -21,9 +22,9 @@ public final class ChunkValues {
     private ChunkValues() {}
 
     /** A dictionary's entries come once each. Returns the definition levels at which a value is missing. */
-    public static BitSet visit(StoredFile file, Chunk chunk, Visitor visitor) {
+    public static BitSet visit(StoredFile file, Chunk chunk, Allowance memory, Visitor visitor) {
         byte[] first = file.read(chunk.start(), Math.min(chunk.end(), chunk.start() + READ_BYTES));
-        Page page = new Page(file.heapRoom());
+        Page page = new Page(memory);
         PageStream pages = new PageStream(
                 chunk,
                 new Window(file, chunk.start(), chunk.end(), ByteBuffer.wrap(first)).overwritingLoaded(),
