@@ -29,14 +29,18 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
-    private record Separator(char character, boolean spaced) {}
+    private record Separator(char character, boolean spaced, boolean bareLineFeed) {}
 
     /**
      * A cell is null if it is empty and has no quotes.
      *
-     * @param spareQuotes whether some cell has quotes that it does not need
+     * @param firstSpareQuotes the first cell with quotes that it does not need, or -1
      */
-    record Line(long number, List<@Nullable String> cells, int quotedCells, boolean spareQuotes) {
+    record Line(long number, List<@Nullable String> cells, int quotedCells, int firstSpareQuotes) {
+        boolean spareQuotes() {
+            return firstSpareQuotes >= 0;
+        }
+
         boolean allQuoted() {
             return quotedCells == cells.size();
         }
@@ -80,6 +84,11 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     char separator() {
         return separator.character();
+    }
+
+    /** Whether the header ends in a line feed alone. */
+    boolean bareLineFeed() {
+        return separator.bareLineFeed();
     }
 
     /** The first line that holds anything. */
@@ -129,9 +138,11 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         int before = -1;
         boolean quoted = false;
         boolean named = false;
+        boolean bareLineFeed = false;
         for (int i = 0; i < HEADER_CHARACTERS; i++) {
             int next = text.read();
             if (next < 0 || (named && !quoted && (next == '\n' || next == '\r'))) {
+                bareLineFeed = next == '\n';
                 break;
             }
             quoted ^= next == '"';
@@ -152,19 +163,19 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         for (int i = 1; i < counts.length; i++) {
             most = counts[i] > counts[most] ? i : most;
         }
-        return new Separator(SEPARATORS.charAt(most), counts[most] > 0 && spaces[most] == counts[most]);
+        return new Separator(SEPARATORS.charAt(most), counts[most] > 0 && spaces[most] == counts[most], bareLineFeed);
     }
 
     private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {
         private List<@Nullable String> cells = List.of();
         private int quotedCells;
-        private boolean spareQuotes;
+        private int firstSpareQuotes;
 
         @Override
         protected void handleBegin(long startingLineNumber) {
             lastLine = startingLineNumber;
             quotedCells = 0;
-            spareQuotes = false;
+            firstSpareQuotes = -1;
             cells = new ArrayList<>(cells.size());
         }
 
@@ -177,7 +188,9 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             int skipped = separator.spaced() && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
             String cell = new String(text, offset + skipped, length - skipped);
             cells.add(cell.isEmpty() && !quoted ? null : cell);
-            spareQuotes = spareQuotes || (quoted && !CsvOutput.needsQuotes(cell));
+            if (firstSpareQuotes < 0 && quoted && !CsvOutput.needsQuotes(cell)) {
+                firstSpareQuotes = index;
+            }
             quotedCells += quoted ? 1 : 0;
         }
 
@@ -188,7 +201,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
         @Override
         protected Line buildRecord() {
-            return new Line(getStartingLineNumber(), cells, quotedCells, spareQuotes);
+            return new Line(getStartingLineNumber(), cells, quotedCells, firstSpareQuotes);
         }
     }
 }

@@ -7,11 +7,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /** Rows as RFC 4180 CSV under a header. Null is an empty cell, and empty text is {@code ""}. */
 final class CsvOutput implements TextOutput {
+    /** The header waits for this much text, which may show that it needs the {@link HeaderMark}. */
+    private static final int MOST_HELD_CHARACTERS = 64 << 10;
+
+    private static final int MOST_HELD_LINES = 1000;
+
     private final QuoteStrategy quotes = new QuoteStrategy() {
         @Override
         public boolean quoteEmpty(int line, int field) {
@@ -20,7 +27,7 @@ final class CsvOutput implements TextOutput {
 
         @Override
         public boolean quoteValue(int line, int field, String value) {
-            return guardedLine || needsQuotes(value);
+            return guardedLine || field == markedField || needsQuotes(value);
         }
     };
 
@@ -31,9 +38,16 @@ final class CsvOutput implements TextOutput {
     /** Such a line has all its values in quotes, by which {@link GuardedLines} knows it. */
     private boolean guardedLine;
 
+    private int markedField = HeaderMark.NOWHERE;
+
+    /** The header and the lines after it, until they are written. None of those is guarded. */
+    private final List<String[]> held = new ArrayList<>();
+
+    private long heldCharacters;
+
     CsvOutput(OutputStream output, List<Column> columns, CsvOptions options) {
         this(output, columns, options.apostrophes() == CsvOptions.Apostrophes.KEEP);
-        csv.writeRecord(columns.stream().map(column -> guarded(column.name())).toList());
+        held.add(columns.stream().map(column -> guarded(column.name())).toArray(String[]::new));
     }
 
     private CsvOutput(OutputStream output, List<Column> columns, boolean rawText) {
@@ -45,15 +59,44 @@ final class CsvOutput implements TextOutput {
     @Override
     public void write(Object[] row) {
         String[] cells = new String[columns.size()];
-        guardedLine = false;
+        boolean hasGuard = false;
         for (int i = 0; i < cells.length; i++) {
             if (row[i] != null) {
                 String text = JsonValues.cellText(columns.get(i).type(), row[i]);
                 cells[i] = row[i] instanceof Number ? text : guarded(text);
-                guardedLine |= !rawText && FormulaGuard.looksProtected(cells[i]);
+                hasGuard |= !rawText && FormulaGuard.looksProtected(cells[i]);
             }
         }
+        if (!held.isEmpty()) {
+            if (!hasGuard && held.size() < MOST_HELD_LINES && heldCharacters < MOST_HELD_CHARACTERS) {
+                hold(cells);
+                return;
+            }
+            boolean quotesAll = held.stream().skip(1).noneMatch(CsvOutput::hasBareValue);
+            release(!rawText && (quotesAll || (hasGuard && !hasBareValue(cells))));
+        }
+        guardedLine = hasGuard;
         csv.writeRecord(cells);
+    }
+
+    private void hold(String[] cells) {
+        held.add(cells);
+        for (String cell : cells) {
+            heldCharacters += cell == null ? 0 : cell.length();
+        }
+    }
+
+    private static boolean hasBareValue(String[] cells) {
+        return Arrays.stream(cells).anyMatch(cell -> cell != null && !needsQuotes(cell));
+    }
+
+    private void release(boolean marked) {
+        markedField = marked ? HeaderMark.placeIn(Arrays.asList(held.get(0))) : HeaderMark.NOWHERE;
+        for (String[] line : held) {
+            csv.writeRecord(line);
+            markedField = HeaderMark.NOWHERE;
+        }
+        held.clear();
     }
 
     @Override
@@ -65,6 +108,7 @@ final class CsvOutput implements TextOutput {
 
     @Override
     public void flush() {
+        release(false);
         try {
             csv.flush();
         } catch (IOException e) {

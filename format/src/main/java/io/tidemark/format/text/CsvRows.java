@@ -33,7 +33,7 @@ final class CsvRows extends Lookahead<Object[]> {
         this.options = options;
         CsvLines.Line header = lines.header();
         this.positions = positionsOf(header, new ColumnNames(columns));
-        this.guards = new GuardedLines(options.apostrophes(), header, lines.separator());
+        this.guards = new GuardedLines(options.apostrophes(), header, lines);
         this.allQuoted = header.allQuoted();
     }
 

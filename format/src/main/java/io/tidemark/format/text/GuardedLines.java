@@ -7,15 +7,23 @@ import io.tidemark.format.text.CsvOptions.Apostrophes;
 /**
  * Tells the apostrophes of the {@link FormulaGuard} from those of a user's text. {@link CsvOutput} quotes every value of
  * a line that it guards, and elsewhere only those that need it. Other programs quote all their lines by one rule.
+ * Where its first guarded line would not show that difference, it sets the {@link HeaderMark}.
  */
 final class GuardedLines {
     private final Apostrophes choice;
+    private final boolean marked;
     private boolean foreign;
     private boolean restoredBefore;
 
-    GuardedLines(Apostrophes choice, CsvLines.Line header, char separator) {
+    /** Whether the file may come from a program that quotes every value, though not its header. */
+    private boolean mayQuoteAll;
+
+    GuardedLines(Apostrophes choice, CsvLines.Line header, CsvLines lines) {
         this.choice = choice;
-        this.foreign = separator != ',' || header.spareQuotes();
+        this.marked = HeaderMark.isIn(header);
+        this.foreign = lines.separator() != ',' || (header.spareQuotes() && !marked);
+        // A header with no place for the mark has only its line ending to speak for it.
+        this.mayQuoteAll = HeaderMark.placeIn(header.cells()) != HeaderMark.NOWHERE || lines.bareLineFeed();
     }
 
     /** Must see every line of values, in order. */
@@ -25,7 +33,9 @@ final class GuardedLines {
         }
         boolean suspect = line.cells().stream().anyMatch(FormulaGuard::looksProtected);
         foreign |= suspect ? !line.valuesQuoted() : line.spareQuotes();
-        if (foreign ? restoredBefore : suspect && !line.spareQuotes() && !restoredBefore) {
+        mayQuoteAll = mayQuoteAll && line.valuesQuoted();
+        boolean surelyOwn = marked || restoredBefore || (line.spareQuotes() && !mayQuoteAll);
+        if (foreign ? restoredBefore : suspect && !surelyOwn) {
             throw unclear();
         }
         restoredBefore |= suspect && !foreign;

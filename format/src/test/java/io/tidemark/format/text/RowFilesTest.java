@@ -144,11 +144,37 @@ class RowFilesTest {
 
     @Test
     void anApostropheThatCouldBeTheGuardIsNeverGuessed() {
-        assertRejected(MediaType.CSV, "id,postcode\n\"1\",\"'+44\"\n\"2\",\"x\"\n", "line 3", "--raw-text");
+        assertRejected(MediaType.CSV, "id,postcode\n0,x\n\"1\",\"'+44\"\n\"2\",\"x\"\n", "line 4", "--raw-text");
+        for (String end : List.of("\n", "\r\n")) {
+            assertRejected(MediaType.CSV, "id,postcode" + end + "\"1\",\"'+44\"" + end, "line 2", "--raw-text");
+        }
+        byte[] oneColumn = "a\n\"'+44\"\n".getBytes(UTF_8);
+        assertThatThrownBy(() -> read(MediaType.CSV, oneColumn, columns(List.of(), "a:string"), CsvOptions.DEFAULT))
+                .hasMessageContainingAll("line 2", "--raw-text");
         byte[] needsItsQuotes = "a\n\"'=a,b\"\n".getBytes(UTF_8);
         assertThatThrownBy(
                         () -> read(MediaType.CSV, needsItsQuotes, columns(List.of(), "a:string"), CsvOptions.DEFAULT))
                 .hasMessageContainingAll("line 2", "--guarded-text");
+    }
+
+    @Test
+    void ownCsvReadsBackWhicheverOfItsValuesNeedQuotes() {
+        List<Column> columns = columns(List.of(), "name:string", "note:string");
+        List<Object[]> kinds = List.of(
+                new Object[] {"Smith, J", "- left, signed"},
+                new Object[] {null, "'=a,b"},
+                new Object[] {"Lee", "+44"},
+                new Object[] {"Lee", "plain"},
+                new Object[] {"Smith, J", "a,b"});
+        for (Object[] first : kinds) {
+            for (Object[] second : kinds) {
+                byte[] csv = write(MediaType.CSV, columns, List.of(first, second));
+                assertThat(read(MediaType.CSV, csv, columns, CsvOptions.DEFAULT))
+                        .containsExactly(first, second);
+            }
+        }
+        assertThat(new String(write(MediaType.CSV, columns, kinds.subList(0, 1)), UTF_8))
+                .isEqualTo("\"name\",note\r\n\"Smith, J\",\"'- left, signed\"\r\n");
     }
 
     @ParameterizedTest
