@@ -9,10 +9,12 @@ import io.tidemark.node.NodeOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,60 @@ class ImportedValuesTest {
     }
 
     @Test
+    void partsOfATimeTakeZerosWhoeverChoseTheirType() throws IOException {
+        save("clock/month=12/event_hour=23/a", "id:long", "{\"id\":1}");
+        shell.ok("import clock lake/clock --key id,month");
+        save("clock/month=01/event_hour=00/a", "id:long", "{\"id\":2}");
+        shell.ok("import clock lake/clock");
+        save("clock/month=1/event_hour=00/a", "id:long", "{\"id\":2}");
+        shell.fails(ExitCode.INVALID, "import clock lake/clock", "month=1 and month=01");
+        assertThat(shell.rows("scan clock")).containsExactlyInAnyOrder("1,12,23", "2,1,0");
+    }
+
+    @Test
+    void unmarkedTextBesideTextIsText() throws IOException {
+        save("towns/a", "town:string raw:string", "{\"town\":\"Leeds\",\"raw\":\"a\"}");
+        save("towns/b", "town:binary raw:binary", "{\"town\":\"WW9yaw==\",\"raw\":\"/A==\"}");
+        shell.ok("import towns lake/towns");
+        assertThat(shell.rows("scan towns")).containsExactly("Leeds,YQ==", "York,/A==");
+    }
+
+    @Test
+    void geoParquetIsBytesThatStayGeometriesThroughACompaction() throws IOException {
+        copy("places.parquet", "places/a");
+        shell.ok("import places lake/places --key id");
+        shell.ok("delete places --key 2");
+        shell.ok("compact places --purge");
+        shell.ok("export places places-export");
+        try (Stream<Path> files = Files.list(folder.resolve("places-export/data"))) {
+            assertThat(Files.readString(files.findFirst().orElseThrow(), StandardCharsets.ISO_8859_1))
+                    .contains("\"encoding\":\"WKB\"")
+                    .doesNotContain("bbox");
+        }
+    }
+
+    @Test
+    void durationsThatAreAllNullHaveNoUnit() throws IOException {
+        copy("durations-null-us.parquet", "untimed/a");
+        copy("durations-ms.parquet", "untimed/b");
+        shell.ok("import untimed lake/untimed");
+        copy("durations-null-us.parquet", "untimed/c");
+        shell.ok("import untimed lake/untimed");
+        assertThat(shell.ok("scan untimed").out()).containsOnlyOnce("90000");
+    }
+
+    @Test
+    void aTableWhoseUnitIsUnknownIsNotHeldToALaterOne() throws IOException {
+        shell.ok("table create unknown took:long");
+        shell.ok("write unknown - --format jsonl", "{\"took\":90000000000}");
+        copy("durations-ms.parquet", "unknown/a");
+        shell.ok("import unknown lake/unknown");
+        copy("durations-ns.parquet", "unknown/b");
+        shell.ok("import unknown lake/unknown");
+        assertThat(shell.rows("scan unknown")).hasSize(3);
+    }
+
+    @Test
     void aDeclaredNumberTakesZerosButAKeyHasOneSpelling() throws IOException {
         shell.ok("table create declared id:long hour:long --key id,hour");
         for (String hour : List.of("10", "07")) {
@@ -123,10 +179,12 @@ class ImportedValuesTest {
         for (String table : List.of("trips", "both", "fresh")) {
             shell.fails(ExitCode.INVALID, "import " + table + " lake/trips", "'took'", "nanoseconds", "milliseconds");
         }
+        shell.fails(ExitCode.INVALID, "write trips lake/trips/c.parquet", "'took'", "nanoseconds", "milliseconds");
+        shell.ok("write both lake/trips/a.parquet");
         assertThat(shell.rows("scan trips")).containsExactly("90000", "90000");
     }
 
-    /** These were written by pyarrow, with 90 seconds in the column {@code took}. */
+    /** These were written by pyarrow. Durations are in the column {@code took}, and last 90 seconds. */
     private static void copy(String resource, String name) throws IOException {
         Path file = folder.resolve("lake/" + name + ".parquet");
         Files.createDirectories(file.getParent());

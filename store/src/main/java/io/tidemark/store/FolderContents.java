@@ -23,6 +23,8 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
             "_SUCCESS|_(common_)?metadata|\\..*\\.crc",
             "_temporary|[._]te?mp(\\..*)?|_tmp_space\\.db|[._].*\\.tmp|\\..*\\.inprogress.*|__magic.*",
             "\\.staging|\\.(spark-|hive-|emrfs_|trino-)staging.*|_impala_insert_staging",
+            // A job's number or UUID, where a word could name data.
+            "([._]tmp|\\.staging)[._-][\\p{XDigit}_-]*\\d[\\p{XDigit}_-]*",
             "\\.Trash.*|\\.snapshots?|\\.git|\\.ipynb_checkpoints"));
 
     private static final Pattern PARTITION = Pattern.compile("/([^/=]+)=[^/]*(?=/)");

@@ -127,7 +127,12 @@ class ImportPolicyTest {
     void takesPartitionsWhoseColumnStartsWithAnUnderscoreOrADot() throws IOException {
         List<String> files = List.of(parquet("lake/t/.n=1/a"), parquet("lake/t/_batch=2/b"), parquet("lake/t/old/c"));
         for (String name : List.of(
-                "_temporary/0/_batch=3/a", ".spark-staging-1/a", "_common_metadata", "old/.part-0.inprogress.1")) {
+                "_tmp_123/a",
+                ".staging-4f0c-11/a",
+                "_temporary/0/_batch=3/a",
+                ".spark-staging-1/a",
+                "_common_metadata",
+                "old/.part-0.inprogress.1")) {
             parquet("lake/t/" + name);
         }
         file("lake/t/_batch=2/_started_17");

@@ -2,7 +2,9 @@ package io.tidemark.engine.compaction;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.parquet.GeoNotes;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.parquet.PreloadedFile;
@@ -45,17 +47,18 @@ public final class Compactor {
         List<DeletionVector> vectors = readers.vectorsOf(inputs);
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
+            GeoNotes geometries = new GeoNotes(schema.columns());
             Deque<CompletableFuture<Iterator<Object[]>>> ahead = new ArrayDeque<>();
             for (int next = 0; next < inputs.size(); next++) {
                 int end = endOfReadAhead(inputs, next);
                 for (int i = next + ahead.size(); i < end; i++) {
                     DataFile file = inputs.get(i);
                     DeletionVector vector = vectors.get(i);
-                    ahead.add(context.scheduler().fork(() -> open(schema, file, vector)));
+                    ahead.add(context.scheduler().fork(() -> open(schema, file, vector, geometries)));
                 }
                 copyLiveRows(context.scheduler().await(ahead.remove()), vectors.get(next), writer);
             }
-            ParquetSource written = writer.finish(location);
+            ParquetSource written = writer.finish(location, geometries.common());
             upload.finish();
             return Optional.of(written);
         }
@@ -78,13 +81,15 @@ public final class Compactor {
         return end;
     }
 
-    private Iterator<Object[]> open(Schema schema, DataFile file, DeletionVector vector) {
+    private Iterator<Object[]> open(Schema schema, DataFile file, DeletionVector vector, GeoNotes geometries) {
         ParquetSource source = file.source();
         ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
                 ? readers.parquet()
                 : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());
+        ParquetReader reader = parquet.open(source);
+        geometries.add(reader);
         Iterator<Object[]> rows =
-                parquet.open(source).rowsSkipping(schema.columns(), position -> vector.kills(position, Long.MAX_VALUE));
+                reader.rowsSkipping(schema.columns(), position -> vector.kills(position, Long.MAX_VALUE));
         // Asking makes the reader fetch its first rows.
         return rows.hasNext() ? rows : Collections.emptyIterator();
     }

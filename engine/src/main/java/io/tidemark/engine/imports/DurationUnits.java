@@ -1,36 +1,74 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.FileOutline;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A duration is the number that its file stores, so a column keeps to one unit. A table property remembers which. */
 public final class DurationUnits {
     public static final String PREFIX = "tidemark.duration-unit.";
 
     private final Map<String, String> properties;
+    private final Function<String, Earlier> earlier;
+    private final Map<String, String> units = new TreeMap<>();
     private final Map<String, String> added = new TreeMap<>();
 
+    /** What a table with no property for a field already holds in it. */
+    record Earlier(boolean values, @Nullable String unit) {
+        static final Earlier NOTHING = new Earlier(false, null);
+        static final Earlier UNKNOWN = new Earlier(true, null);
+    }
+
+    /** For a new table. */
+    public DurationUnits() {
+        this(Map.of(), _ -> Earlier.NOTHING);
+    }
+
     /** @param properties the table's */
-    public DurationUnits(Map<String, String> properties) {
+    DurationUnits(Map<String, String> properties, Function<String, Earlier> earlier) {
         this.properties = properties;
+        this.earlier = earlier;
     }
 
     static boolean anyIn(Map<String, String> properties) {
         return properties.keySet().stream().anyMatch(name -> name.startsWith(PREFIX));
     }
 
+    /** Holds an upload to the recorded units. It records none, since it may never be committed. */
+    public static void checkUpload(Map<String, String> properties, Supplier<FileOutline> file) {
+        if (anyIn(properties)) {
+            new DurationUnits(properties, _ -> Earlier.UNKNOWN)
+                    .add("the Parquet file", file.get().durationUnits());
+        }
+    }
+
     /** Throws {@code invalid} if the table or an earlier file has another unit. */
     public void add(String location, Map<String, String> unitsByField) {
         unitsByField.forEach((field, unit) -> {
-            String known = properties.containsKey(PREFIX + field)
-                    ? properties.get(PREFIX + field)
-                    : added.computeIfAbsent(PREFIX + field, _ -> unit);
+            String known = units.computeIfAbsent(field, _ -> settle(field, unit));
             if (!unit.equals(known)) {
-                throw ErrorCode.INVALID.error("Cannot import " + location + ": its durations in '" + field + "' count "
+                throw ErrorCode.INVALID.error("Cannot use " + location + ": its durations in '" + field + "' count "
                         + unit + ", and those of other files " + known + ". Write it in " + known + ".");
             }
         });
+    }
+
+    /** Beside values of an unknown unit nothing is recorded, since that could shut out the files that match them. */
+    private String settle(String field, String offered) {
+        if (properties.get(PREFIX + field) instanceof String recorded) {
+            return recorded;
+        }
+        Earlier before = earlier.apply(field);
+        String unit = Objects.requireNonNullElse(before.unit, offered);
+        if (before.unit != null || !before.values) {
+            added.put(PREFIX + field, unit);
+        }
+        return unit;
     }
 
     /** The properties that the table must gain. */

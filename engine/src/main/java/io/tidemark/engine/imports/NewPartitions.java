@@ -1,6 +1,7 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
@@ -16,6 +17,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 /** Lets the files of a later commit keep columns in their paths, as those of an imported folder do, and holds them to its {@link DurationUnits}. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
     private static final int PARALLEL_READS = 32;
+    private static final int FILES_ASKED_FOR_A_UNIT = 32;
 
     private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits) {}
 
@@ -74,7 +77,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             return commit;
         }
         List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));
-        DurationUnits units = new DurationUnits(table.header().properties());
+        DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
         found.forEach(file -> units.add(file.offer.location(), file.durationUnits));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
         if (units.added().isEmpty()
@@ -92,6 +95,27 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 commit.upsert(),
                 new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE),
                 commit.imports());
+    }
+
+    /** Earlier releases recorded no unit, but the oldest file with a value shows it if it is still as its writer left it. */
+    private DurationUnits.Earlier earlier(TableState table, String field) {
+        List<DataFile> oldest =
+                table.retainedFiles().limit(FILES_ASKED_FOR_A_UNIT).toList();
+        for (DataFile file : oldest) {
+            FileOutline outline;
+            try {
+                outline = context.parquet().outlineOf(file.source().location());
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                return DurationUnits.Earlier.UNKNOWN;
+            }
+            if (outline.mayHoldValuesOf(field)) {
+                return new DurationUnits.Earlier(true, outline.durationUnits().get(field));
+            }
+        }
+        return oldest.size() < FILES_ASKED_FOR_A_UNIT ? DurationUnits.Earlier.NOTHING : DurationUnits.Earlier.UNKNOWN;
     }
 
     /** Most commits have neither values in paths nor durations, and their first file is taken to show the latter. */

@@ -13,11 +13,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Keeps {@code account=007} from being taken for {@code account=7}, unless the user said that the column is a number. */
 public final class PathSpellings {
     private static final List<Type> GUESSED_TYPES = List.of(Type.Primitive.LONG, Type.Primitive.DATE);
+
+    /** Such numbers are padded only so that their folders sort, as in {@code month=01} or {@code event_hour=07}. */
+    private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
+            + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
+            + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
 
     private PathSpellings() {}
 
@@ -41,23 +47,29 @@ public final class PathSpellings {
         }
     }
 
+    /** Earlier releases left no note of declared columns, so a type that is not known to be declared may be a guess. */
     private static void checkGuess(TableState table, Column column, Map<String, String> filesByText) {
         Type type = column.type();
         if (!GUESSED_TYPES.contains(type)
-                || PathColumns.isDeclared(table.header().properties(), column.id())) {
+                || PathColumns.isDeclared(table.header().properties(), column.id())
+                || PART_OF_A_TIME.matcher(column.name()).matches()
+                || filesByText.keySet().stream().allMatch(text -> survives(type, text))) {
             return;
         }
-        filesByText.keySet().stream()
-                .filter(text -> !survives(type, text))
-                .findFirst()
-                // Earlier releases left no note of declared columns, but no type was ever guessed from such a value.
-                .filter(_ -> textsIn(table, column).stream().allMatch(text -> survives(type, text)))
-                .ifPresent(text -> {
-                    throw PathValues.of(Objects.requireNonNull(filesByText.get(text)))
-                            .refuse(column.name() + "=" + text + " would read as " + usual(type, text)
-                                    + ", because the first folders made the column a " + Types.name(type)
-                                    + ". Rename the folder if that is meant. Otherwise import all into a new table.");
-                });
+        // No type was ever guessed from such a value.
+        if (textsIn(table, column).stream().anyMatch(text -> !survives(type, text))) {
+            return;
+        }
+        filesByText.forEach((text, file) -> {
+            if (!survives(type, text)) {
+                throw PathValues.of(file)
+                        .refuse(column.name() + "=" + text + " would read as " + usual(type, text) + " in this "
+                                + Types.name(type) + " column, and nothing shows that its spelling does not matter."
+                                + " Rename the folder if that is meant. Otherwise create a new table with the column as "
+                                + Types.name(type)
+                                + " to allow it, or as string to keep it, and import all into that.");
+            }
+        });
     }
 
     private static void checkKey(TableState table, Column column, Map<String, String> filesByText) {

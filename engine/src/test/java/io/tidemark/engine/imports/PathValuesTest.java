@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +54,7 @@ class PathValuesTest {
         return PathValues.of(location)
                 .bind(
                         Schemas.create(List.of(new ColumnDefinition("v", type, false)), List.of()),
-                        new FileOutline(List.of(), writer, Map.of(), List.of()))
+                        new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of()))
                 .constants()
                 .values();
     }

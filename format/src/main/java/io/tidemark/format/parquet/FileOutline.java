@@ -1,14 +1,16 @@
 package io.tidemark.format.parquet;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonPointer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
-import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
@@ -18,43 +20,48 @@ import org.apache.parquet.format.SchemaElement;
  * What a file's footer says before any table is known.
  *
  * @param writer the program that wrote it, or empty
- * @param durationUnits by field, what the numbers of a duration count
+ * @param durationUnits by field, what the numbers of a duration count. A column of only nulls has none.
+ * @param filled in lower case, the columns that may hold a value
  * @param untyped the fields whose type no table has, so that it could keep only their bytes
  */
 public record FileOutline(
-        List<FileField> fields, String writer, Map<String, String> durationUnits, List<String> untyped) {
+        List<FileField> fields,
+        String writer,
+        Map<String, String> durationUnits,
+        Set<String> filled,
+        List<String> untyped) {
     static FileOutline of(List<FileField> fields, FileMetaData metadata) {
+        Set<String> filled = metadata.getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .map(ColumnChunk::getMeta_data)
+                .filter(chunk -> chunk != null && chunk.getPath_in_schemaSize() > 0 && mayHoldValue(chunk))
+                .map(chunk -> chunk.getPath_in_schema().get(0).toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        Map<String, String> units = new TreeMap<>(ArrowDurations.unitsOf(metadata));
+        units.keySet().removeIf(field -> !liesIn(filled, field));
         return new FileOutline(
                 fields,
                 Objects.requireNonNullElse(metadata.getCreated_by(), ""),
-                ArrowDurations.unitsOf(metadata),
+                units,
+                filled,
                 metadata.getSchema().stream()
-                        .filter(element -> hasNoTableType(element) || isNotedAsGeometry(element, metadata))
+                        .filter(FileOutline::hasNoTableType)
                         .map(SchemaElement::getName)
                         .toList());
     }
 
-    /** GeoParquet's first version has only a note, which names its columns in JSON. */
-    private static boolean isNotedAsGeometry(SchemaElement element, FileMetaData metadata) {
-        return metadata.isSetKey_value_metadata()
-                && metadata.getKey_value_metadata().stream()
-                        .anyMatch(note -> note.getKey().equals("geo")
-                                && note.isSetValue()
-                                && namesGeometry(note.getValue(), element.getName()));
+    private static boolean mayHoldValue(ColumnMetaData chunk) {
+        return chunk.getNum_values()
+                > (chunk.isSetStatistics() ? chunk.getStatistics().getNull_count() : 0);
     }
 
-    private static boolean namesGeometry(String note, String field) {
-        try (JsonParser json = new JsonFactory().createParser(note)) {
-            JsonPointer column = JsonPointer.compile("/columns").appendProperty(field);
-            while (json.nextToken() != null) {
-                if (json.getParsingContext().pathAsPointer().equals(column)) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException notGeoParquet) {
-            return false;
-        }
+    /** @param field as {@link #durationUnits} names it */
+    public boolean mayHoldValuesOf(String field) {
+        return liesIn(filled, field);
+    }
+
+    private static boolean liesIn(Set<String> columns, String field) {
+        return columns.stream().anyMatch(column -> field.equals(column) || field.startsWith(column + "."));
     }
 
     public boolean holds(String column) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a table's columns from one file. Safe to share. Damage gives a {@link DamagedObjectException}. */
 public final class ParquetReader {
@@ -24,6 +25,11 @@ public final class ParquetReader {
     ParquetReader(OpenFile file, Binding binding) {
         this.file = file;
         this.binding = binding;
+    }
+
+    @Nullable
+    String geoNote() {
+        return file.footer().geoNote();
     }
 
     /** Gives every row's key, in order, reading only these columns. A batch lasts until the consumer returns. */

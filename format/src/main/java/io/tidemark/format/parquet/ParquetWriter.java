@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,15 @@ public final class ParquetWriter {
 
     /** @param location where the caller stores the bytes */
     public ParquetSource finish(String location) {
+        return finish(location, Map.of());
+    }
+
+    /** @param notes for the footer */
+    public ParquetSource finish(String location, Map<String, String> notes) {
         begin();
         endGroup();
         try {
-            Trailer trailer = file.finish(location, elements);
+            Trailer trailer = file.finish(location, elements, notes);
             int length = trailer.bytes().length;
             return new ParquetSource(
                     location, trailer.start() + length, null, length, trailer.checksum(), rows, Binding.BY_FIELD_ID);

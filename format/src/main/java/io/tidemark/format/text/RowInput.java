@@ -9,6 +9,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -75,6 +76,11 @@ public final class RowInput {
                 return blamingInput(rows::hasNext) ? blamingInput(rows::next) : null;
             }
         };
+    }
+
+    public FileOutline outlineOf(ObjectStore store, String location) {
+        return blamingInput(() ->
+                new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES)).outlineOf(location));
     }
 
     /** The location is left out of errors, since it is often that of a scratch copy. */

@@ -151,16 +151,29 @@ class ForeignTimesTest {
     }
 
     @Test
-    void aGeometryThatOnlyANoteNamesGivesNoColumn() throws IOException {
-        for (String named : List.of("place", "dropped")) {
-            fixture.writeForeign(
-                    folder.resolve(NAME),
-                    "optional binary place;",
-                    options -> options.withExtraMetaData(Map.of("geo", "{\"columns\":{\"" + named + "\":{}}}")),
-                    1,
-                    (row, i) -> {});
-            assertThat(fixture.files.outlineOf(NAME).untyped()).hasSize(named.equals("place") ? 1 : 0);
-        }
+    void aGeometryThatOnlyANoteNamesIsBytesAndARewrittenFileKeepsTheNote() throws IOException {
+        GeoNotes notes = new GeoNotes(Fixture.schema("place binary").columns());
+        notes.add(geoParquet("\"crs\":null,\"bbox\":[0,0,1,1],\"geometry_types\":[\"Point\"]"));
+        notes.add(geoParquet("\"crs\":null,\"bbox\":[5,5,6,6]"));
+        assertThat(fixture.files.columnsOf(NAME).get(0).type()).isEqualTo("binary");
+        assertThat(notes.common().get("geo"))
+                .contains("\"place\":{\"encoding\":\"WKB\",\"crs\":null,\"geometry_types\":[]}", "1.0.0");
+
+        notes.add(geoParquet("\"crs\":{\"name\":\"another\"}"));
+        assertThat(notes.common()).isEmpty();
+    }
+
+    private ParquetReader geoParquet(String entries) throws IOException {
+        String note =
+                "{\"version\":\"1.0.0\",\"primary_column\":\"place\",\"columns\":{\"place\":{\"encoding\":\"WKB\","
+                        + entries + "}}}";
+        fixture.writeForeign(
+                folder.resolve(NAME),
+                "optional binary place;",
+                options -> options.withExtraMetaData(Map.of("geo", note)),
+                1,
+                (row, i) -> {});
+        return fixture.files.open(fixture.files.inspect(NAME, Fixture.schema("place binary")));
     }
 
     @Test

@@ -18,26 +18,29 @@ final class CommonColumns {
     private static final List<List<Type>> WIDENINGS = List.of(
             List.of(Type.Primitive.INT, Type.Primitive.LONG),
             List.of(Type.Primitive.FLOAT, Type.Primitive.DOUBLE),
-            List.of(Type.Primitive.STRING, Type.Primitive.BINARY),
-            List.of(Type.Primitive.BINARY, Type.Primitive.UUID),
-            List.of(Type.Primitive.TIMESTAMP, Type.Primitive.TIMESTAMPTZ));
+            List.of(Type.Primitive.BINARY, Type.Primitive.UUID));
     private static final Map<Type, Type> AS_DECIMALS =
             Map.of(Type.Primitive.INT, new Type.Decimal(10, 0), Type.Primitive.LONG, new Type.Decimal(19, 0));
 
-    private CommonColumns() {}
+    /** The type of a field that is text in some files and unmarked bytes in others. */
+    private final Type textBesideBytes;
+
+    CommonColumns(Type textBesideBytes) {
+        this.textBesideBytes = textBesideBytes;
+    }
 
     /** In order of first appearance. */
-    static List<Column> of(List<FileField> fields) {
+    List<Column> of(List<FileField> fields) {
         return fields.stream()
                 .collect(Collectors.groupingBy(
                         field -> field.name().toLowerCase(Locale.ROOT), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(CommonColumns::column)
+                .map(this::column)
                 .toList();
     }
 
-    private static Column column(List<FileField> versions) {
+    private Column column(List<FileField> versions) {
         // Data frames give a column no type while it holds only nulls.
         List<FileField> typed = versions.stream()
                 .filter(field -> field.shape() != Shape.FLAT
@@ -46,15 +49,14 @@ final class CommonColumns {
         return new Column(0, versions.getFirst().name(), type(typed.isEmpty() ? versions : typed), false);
     }
 
-    private static Type type(List<FileField> versions) {
+    private Type type(List<FileField> versions) {
         Shape shape = versions.getFirst().shape();
         List<FileField> alike =
                 versions.stream().filter(field -> field.shape() == shape).toList();
         IntFunction<Column> child =
                 i -> column(alike.stream().map(field -> field.children().get(i)).toList());
         return switch (shape) {
-            case FLAT ->
-                alike.stream().map(FileField::type).reduce(CommonColumns::wider).orElseThrow();
+            case FLAT -> alike.stream().map(FileField::type).reduce(this::wider).orElseThrow();
             case LIST -> new Type.ListOf(child.apply(0));
             case MAP -> new Type.MapOf(child.apply(0), child.apply(1));
             case STRUCT ->
@@ -64,7 +66,10 @@ final class CommonColumns {
         };
     }
 
-    private static Type wider(Type first, Type second) {
+    private Type wider(Type first, Type second) {
+        if (List.of(first, second).containsAll(List.of(Type.Primitive.STRING, Type.Primitive.BINARY))) {
+            return textBesideBytes;
+        }
         if ((first instanceof Type.Decimal || second instanceof Type.Decimal)
                 && AS_DECIMALS.getOrDefault(first, first) instanceof Type.Decimal a
                 && AS_DECIMALS.getOrDefault(second, second) instanceof Type.Decimal b) {

@@ -2,7 +2,9 @@ package io.tidemark.iceberg.transfer;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.GeoNotes;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
@@ -61,8 +63,11 @@ record ExportedFiles(
         ParquetSource found = inspect(file);
         try (Upload upload = target.upload(key)) {
             ParquetWriter writer = new ParquetWriter(columns, upload);
-            parquet.open(found).rows(columns).forEachRemaining(writer::write);
-            ParquetSource written = writer.finish(key);
+            ParquetReader reader = parquet.open(found);
+            reader.rows(columns).forEachRemaining(writer::write);
+            GeoNotes geometries = new GeoNotes(columns);
+            geometries.add(reader);
+            ParquetSource written = writer.finish(key, geometries.common());
             upload.finish();
             return view.dataFile(IcebergPaths.of(target, key), written.size(), written.rows(), Map.of());
         }

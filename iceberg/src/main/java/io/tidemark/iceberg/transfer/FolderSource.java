@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.transfer;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.PartitionFolder;
@@ -7,6 +9,8 @@ import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -14,6 +18,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,7 +55,7 @@ final class FolderSource {
                         location -> new Found(
                                 location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
-        DurationUnits units = new DurationUnits(Map.of());
+        DurationUnits units = new DurationUnits();
         files.forEach(file -> units.add(file.location, file.outline.durationUnits()));
         return new ForeignTable(
                 new Description(schema.columns(), List.of(), Map.of()),
@@ -78,12 +83,44 @@ final class FolderSource {
         return binding;
     }
 
+    /** Impala and older Hive leave text unmarked. Beside marked text it is text, unless some of it is not UTF-8. */
+    private List<Column> storedColumns(List<Found> files) {
+        List<FileField> fields = files.stream()
+                .flatMap(file -> file.outline.fieldsForNewTable(file.location).stream())
+                .toList();
+        List<Column> asText = new CommonColumns(Type.Primitive.STRING).of(fields);
+        List<Column> columns = new ArrayList<>(new CommonColumns(Type.Primitive.BINARY).of(fields));
+        for (int i = 0; i < columns.size(); i++) {
+            Column asBytes = columns.set(i, asText.get(i));
+            if (!asBytes.equals(asText.get(i)) && !allFit(files, columns)) {
+                columns.set(i, asBytes);
+            }
+        }
+        return columns;
+    }
+
+    private boolean allFit(List<Found> files, List<Column> columns) {
+        Schema schema =
+                Schemas.create(columns.stream().map(ColumnDefinition::of).toList(), List.of());
+        try {
+            context.scheduler()
+                    .map(
+                            files,
+                            Importer.PARALLEL_READS,
+                            file -> context.parquet().inspectTrustingText(file.location, schema, _ -> Binding.BY_NAME));
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.INVALID) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Every column that any file has, and then those that are only in paths. */
-    private static List<ColumnDefinition> columnsOf(List<Found> files) {
+    private List<ColumnDefinition> columnsOf(List<Found> files) {
         Map<String, ColumnDefinition> columns = new LinkedHashMap<>();
-        CommonColumns.of(files.stream()
-                        .flatMap(file -> file.outline.fieldsForNewTable(file.location).stream())
-                        .toList())
+        storedColumns(files)
                 .forEach(column -> columns.put(column.name().toLowerCase(Locale.ROOT), ColumnDefinition.of(column)));
         Map<String, String> names = new LinkedHashMap<>();
         Map<String, Set<String>> values = new HashMap<>();

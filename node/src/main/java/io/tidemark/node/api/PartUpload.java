@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
@@ -15,6 +16,7 @@ import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Pool;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
@@ -35,7 +37,7 @@ final class PartUpload implements Allowance {
     }
 
     /** Returns the token. */
-    String write(NodeContext node, Spool spool, TableSpec table, PartKind kind) {
+    String write(NodeContext node, Spool spool, TableSpec table, Map<String, String> properties, PartKind kind) {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
@@ -44,9 +46,11 @@ final class PartUpload implements Allowance {
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()));
         if (format == MediaType.PARQUET) {
-            return spool.hold(
-                    exchange.body(),
-                    (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
+            return spool.hold(exchange.body(), (store, location) -> {
+                Iterator<Object[]> rows = input.readParquet(store, location, columns, this);
+                DurationUnits.checkUpload(properties, () -> input.outlineOf(store, location));
+                return write.apply(rows);
+            });
         }
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
     }

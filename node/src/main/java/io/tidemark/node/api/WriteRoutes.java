@@ -63,7 +63,8 @@ record WriteRoutes(
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        return new PartUpload(exchange).write(context, spool, table, kind);
+        return new PartUpload(exchange)
+                .write(context, spool, table, state.header().properties(), kind);
     }
 
     private Object commit(Exchange exchange) {

@@ -5,15 +5,26 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What reading needs from a file's metadata, checked, and small enough to cache.
  *
  * @param safeFrom by leaf, the earliest time that a column in the {@link LegacyCalendar} has in common with ours
+ * @param geoNote GeoParquet's description of the columns that hold geometries
  */
-public record Footer(FileSchema schema, List<Group> groups, int rows, Map<Integer, Instant> safeFrom) {
+public record Footer(
+        FileSchema schema,
+        List<Group> groups,
+        int rows,
+        Map<Integer, Instant> safeFrom,
+        @Nullable String geoNote) {
+    public static final String GEO_NOTE = "geo";
+
     private static final int BYTES_PER_LEAF = 400;
     private static final int BYTES_PER_CHUNK = 88;
 
@@ -35,7 +46,8 @@ public record Footer(FileSchema schema, List<Group> groups, int rows, Map<Intege
             if (metadata.getNum_rows() != rows && metadata.getNum_rows() != 0) {
                 throw new IllegalArgumentException("its row groups do not add up to its row count");
             }
-            return new Footer(schema, groups, rows, new LegacyCalendar(metadata).safeFrom(schema.leaves()));
+            return new Footer(
+                    schema, groups, rows, new LegacyCalendar(metadata).safeFrom(schema.leaves()), geoNoteOf(metadata));
         } catch (RuntimeException e) {
             throw new DamagedObjectException(
                     trailer.location(), "its Parquet footer is unusable: " + e.getMessage(), e);
@@ -43,7 +55,16 @@ public record Footer(FileSchema schema, List<Group> groups, int rows, Map<Intege
     }
 
     public long sizeInBytes() {
-        return schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK);
+        return schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK)
+                + (geoNote == null ? 0 : geoNote.length());
+    }
+
+    private static @Nullable String geoNoteOf(FileMetaData metadata) {
+        return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
+                .filter(note -> note.getKey().equals(GEO_NOTE) && note.isSetValue())
+                .map(KeyValue::getValue)
+                .findFirst()
+                .orElse(null);
     }
 
     private static Group group(RowGroup group, int firstRow, List<Leaf> leaves, long dataEnd) {

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -109,7 +110,7 @@ public final class FileWriter {
         chunks = new ArrayList<>();
     }
 
-    public Trailer finish(String location, List<SchemaElement> elements) throws IOException {
+    public Trailer finish(String location, List<SchemaElement> elements, Map<String, String> notes) throws IOException {
         for (PendingIndex index : indexes) {
             index.chunk().setOffset_index_offset(position).setOffset_index_length(index.bytes().length);
             write(index.bytes());
@@ -124,6 +125,7 @@ public final class FileWriter {
                         .filter(SchemaElement::isSetType)
                         .map(leaf -> ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))
                         .toList());
+        notes.forEach((key, value) -> metadata.addToKey_value_metadata(new KeyValue(key).setValue(value)));
         Trailer trailer = Trailer.encode(location, position, metadata);
         write(trailer.bytes());
         buffer.writeTo(out);
