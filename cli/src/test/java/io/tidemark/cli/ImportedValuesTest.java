@@ -9,6 +9,9 @@ import io.tidemark.node.NodeOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,7 +171,7 @@ class ImportedValuesTest {
     }
 
     @Test
-    void aColumnOfDurationsKeepsToOneUnit() throws IOException {
+    void aColumnOfDurationsKeepsToOneUnit() throws Exception {
         copy("durations-ms.parquet", "trips/a");
         shell.ok("import trips lake/trips");
         shell.ok("compact trips");
@@ -179,8 +182,8 @@ class ImportedValuesTest {
         for (String table : List.of("trips", "both", "fresh")) {
             shell.fails(ExitCode.INVALID, "import " + table + " lake/trips", "'took'", "nanoseconds", "milliseconds");
         }
-        shell.fails(ExitCode.INVALID, "write trips lake/trips/c.parquet", "'took'", "nanoseconds", "milliseconds");
-        shell.ok("write both lake/trips/a.parquet");
+        assertThat(upload("trips", "trips/c").body()).contains("'took'", "nanoseconds", "milliseconds");
+        assertThat(upload("trips", "trips/a").statusCode()).isEqualTo(200);
         assertThat(shell.rows("scan trips")).containsExactly("90000", "90000");
     }
 
@@ -190,6 +193,17 @@ class ImportedValuesTest {
         Files.createDirectories(file.getParent());
         try (InputStream bytes = ImportedValuesTest.class.getResourceAsStream(resource)) {
             Files.copy(bytes, file);
+        }
+    }
+
+    private static HttpResponse<String> upload(String table, String name) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                    HttpRequest.newBuilder(URI.create(node.url() + "/v1/tables/" + table + "/parts"))
+                            .header("Content-Type", "application/vnd.apache.parquet")
+                            .POST(HttpRequest.BodyPublishers.ofFile(folder.resolve("lake/" + name + ".parquet")))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
         }
     }
 
