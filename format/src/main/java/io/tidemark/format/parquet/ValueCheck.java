@@ -23,6 +23,8 @@ import java.time.temporal.JulianFields;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -54,6 +56,7 @@ final class ValueCheck {
     private final Scheduler scheduler;
     private final Rigor rigor;
     private final Footer footer;
+    private final Set<String> hidingNaN = new TreeSet<>();
     private @Nullable String quirk;
 
     ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Rigor rigor) {
@@ -79,7 +82,9 @@ final class ValueCheck {
                         source);
             }
         }
-        return quirk;
+        return quirk != null || hidingNaN.isEmpty()
+                ? quirk
+                : "the statistics of '" + String.join("', '", hidingNaN) + "' hide a NaN";
     }
 
     private void chunk(Chunk chunk, ColumnMetaData stored, Projection.Source source) {
@@ -89,7 +94,7 @@ final class ValueCheck {
         boolean levelsMatter = !source.nullLevels().isEmpty()
                 && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
         ChunkValues.Visitor check =
-                column == null ? null : checkBounds(chunk, stored, statistics, column.type(), source.neverNull());
+                column == null ? null : checkBounds(chunk, stored, statistics, column, source.neverNull());
         if (check == null && !levelsMatter) {
             return;
         }
@@ -105,7 +110,8 @@ final class ValueCheck {
 
     /** Returns the check that each value must pass, or null if the statistics settle it. */
     private ChunkValues.@Nullable Visitor checkBounds(
-            Chunk chunk, ColumnMetaData stored, Statistics statistics, Type type, boolean neverNull) {
+            Chunk chunk, ColumnMetaData stored, Statistics statistics, Column column, boolean neverNull) {
+        Type type = column.type();
         Leaf leaf = chunk.leaf();
         Kind kind = leaf.meaning().kind();
         if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
@@ -120,7 +126,7 @@ final class ValueCheck {
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
         boolean mustRead = (boundsMatter && !bounded) || anyValueCanFail(kind, type);
         if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE)) {
-            findHiddenNaN(chunk, stored, statistics);
+            findHiddenNaN(chunk, stored, statistics, column.name());
         }
         if (!mustRead && !boundsMatter) {
             return null;
@@ -145,14 +151,14 @@ final class ValueCheck {
     }
 
     /** Bounds leave NaN out, and where they are equal Arrow takes every value for that one. */
-    private void findHiddenNaN(Chunk chunk, ColumnMetaData stored, Statistics statistics) {
+    private void findHiddenNaN(Chunk chunk, ColumnMetaData stored, Statistics statistics, String name) {
         Conversion conversion = Objects.requireNonNull(Conversions.of(chunk.leaf(), Type.Primitive.DOUBLE));
         int width = chunk.leaf().width();
         double least = (Double) conversion.value(statistics.getMin_value(), 0, width);
-        if (quirk == null && least == (Double) conversion.value(statistics.getMax_value(), 0, width)) {
+        if (!hidingNaN.contains(name) && least == (Double) conversion.value(statistics.getMax_value(), 0, width)) {
             visit(chunk, stored, (bytes, start, length) -> {
                 if (((Double) conversion.value(bytes, start, length)).isNaN()) {
-                    quirk = "the statistics of '" + chunk.leaf().name() + "' hide a NaN";
+                    hidingNaN.add(name);
                 }
             });
         }
