@@ -89,6 +89,8 @@ record WriteRoutes(
                         ? Target.of(server, exchange).execute(command.get())
                         : CurrentTable.call(server, table, () -> {
                             if (!commit.files().isEmpty()) {
+                                // Resolving the files may already alter the table.
+                                caller.checkWaiting();
                                 server.refuseLateCopy(table, commit.requestId());
                             }
                             return server.execute(table, command.get(), caller);
