@@ -801,6 +801,74 @@ class FollowTest {
     }
 
     @Test
+    void aPlanOfANamedSnapshotFindsARenamedColumn() throws IOException {
+        create(2);
+        source.updateSchema().addColumn("cleaned", Types.StringType.get()).commit();
+        var bounds = Map.of(
+                2,
+                Conversions.toByteBuffer(Types.StringType.get(), "c1"),
+                4,
+                Conversions.toByteBuffer(Types.StringType.get(), "C1"));
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .copy(files.data(List.<Object[]>of(new Object[] {1, "c1", "north", "C1"})))
+                        .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
+                        .build())
+                .commit();
+        long snapshot = current();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        source.updateSchema().renameColumn("code", "raw").commit();
+        assertThat(filesPlanned(snapshot, "raw", "\"c1\"")).isOne();
+        source.updateSchema().renameColumn("cleaned", "code").commit();
+        assertThat(filesPlanned(snapshot, "raw", "\"c1\"")).isOne();
+        assertThat(filesPlanned(snapshot, "raw", "\"C1\"")).isZero();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {2, "c2", "north", "C2"})))
+                .commit();
+        assertThat(filesPlanned(snapshot, "raw", "\"c1\"")).isOne();
+    }
+
+    @Test
+    void aPlanPrunesByAPartitionThatBecameDouble() throws IOException {
+        Schema schema = new Schema(optional(1, "kg", Types.FloatType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("kg").build());
+        for (float kg : new float[] {0.5f, 0.1f}) {
+            source.newAppend()
+                    .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {kg})))
+                    .commit();
+        }
+        source.updateSchema().updateColumn("kg", Types.DoubleType.get()).commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        assertThat(filesPlanned(current(), "kg", "0.5")).isOne();
+    }
+
+    /** As Spark asks, which names the snapshot that it has loaded. */
+    private int filesPlanned(long snapshot, String column, String json) throws IOException {
+        String body = """
+                {"snapshot-id": %d, "use-snapshot-schema": true, "filter": {"type": "eq", "term": "%s", "value": %s}}
+                """.formatted(snapshot, column, json);
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
+                    .header("X-Client-Version", "Apache Iceberg 1.11.0")
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            String reply = http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .join()
+                    .body();
+            assertThat(reply).contains("file-scan-tasks");
+            return org.apache.iceberg.util.JsonUtil.mapper()
+                    .readTree(reply)
+                    .get("file-scan-tasks")
+                    .size();
+        }
+    }
+
+    @Test
     void rowLineageIsLeftToTheClientsPlanOrRefused() throws IOException {
         create(3);
         append(0, 10, "north");
@@ -862,6 +930,16 @@ class FollowTest {
             }
         }
         assertThat(catalog.connectionsOfFollowers() - before).isLessThan(tries / 2);
+    }
+
+    @Test
+    void aHadoopTableIsReadWhileItsHintIsEmpty() throws IOException {
+        create(2);
+        append(0, 10, "north");
+        publish(name, 1, metadataText());
+        Files.writeString(folder.resolve("lake/hadoop/db/" + name + "/metadata/version-hint.text"), "");
+        cluster.client.follow(name, "folders", "db." + name, null);
+        assertThat(cluster.scan(name)).hasSize(10);
     }
 
     @Test

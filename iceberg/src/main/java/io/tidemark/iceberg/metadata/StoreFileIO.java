@@ -77,7 +77,10 @@ public final class StoreFileIO implements FileIO {
         String hint = locate(folder + "version-hint.text");
         try {
             return store.stat(hint)
-                    .map(_ -> Integer.valueOf(new String(store.get(hint), StandardCharsets.UTF_8).strip()));
+                    .map(_ -> new String(store.get(hint), StandardCharsets.UTF_8).strip())
+                    // A power cut can leave it empty.
+                    .filter(text -> text.matches("[0-9]{1,9}"))
+                    .map(Integer::valueOf);
         } catch (MissingObjectException justTaken) {
             return Optional.empty();
         }

@@ -331,7 +331,10 @@ public final class FollowedTable {
                         .build();
         TableScan scan =
                 new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
-        return itsOwnSchema ? scan.useSnapshot(snapshotId) : scan;
+        // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
+        boolean current =
+                seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;
+        return current ? scan : scan.useSnapshot(snapshotId);
     }
 
     private static JsonNode filterOf(JsonNode request) {

@@ -110,7 +110,7 @@ record SourceFilter(
                 .flatMap(
                         schema -> Stream.ofNullable(find(schema, predicate.ref().name())))
                 .toList();
-        if (meant.stream().map(SourceFilter::meaning).distinct().count() > 1) {
+        if (meant.stream().map(field -> meaning(field, predicate)).distinct().count() > 1) {
             refuseIfLeftToPartitions(
                     meant.stream(),
                     predicate,
@@ -120,7 +120,7 @@ record SourceFilter(
         }
         NestedField now =
                 meant.isEmpty() ? null : planned.findField(meant.getFirst().fieldId());
-        if (now == null || !meaning(now).equals(meaning(meant.getFirst()))) {
+        if (now == null || !meaning(now, predicate).equals(meaning(meant.getFirst(), predicate))) {
             return Expressions.alwaysTrue();
         }
         String name = planned.findColumnName(now.fieldId());
@@ -169,9 +169,16 @@ record SourceFilter(
         return predicate.literals().stream().<Object>map(Literal::value);
     }
 
-    /** An int that becomes a long, or a decimal that gets more digits, is compared as before. */
-    private static List<Object> meaning(NestedField field) {
+    /** An int that becomes a long, or a decimal that gets more digits, is compared as before. So is a float that becomes a double, with numbers that both hold exactly. */
+    private static List<Object> meaning(NestedField field, UnboundPredicate<?> predicate) {
         TypeID type = field.type().typeId();
+        if (type == TypeID.FLOAT
+                && (predicate.literals() == null
+                        || valuesOf(predicate)
+                                .allMatch(value -> value instanceof Number number
+                                        && number.floatValue() == number.doubleValue()))) {
+            type = TypeID.DOUBLE;
+        }
         return List.of(field.fieldId(), type == TypeID.INTEGER ? TypeID.LONG : type);
     }
 
