@@ -198,9 +198,8 @@ final class Mirror {
                 Difference.minus(
                         all, SourceFile::key, Difference.minus(kept, doubted, entry -> entry), LiveFiles.Entry::key)
                         .stream());
-        List<LiveFiles.Entry> rebound = doubted.stream()
-                .filter(entry -> stale.isBoundOtherwise(entry, Objects.requireNonNull(footers.get(entry.key()))))
-                .toList();
+        List<LiveFiles.Entry> rebound =
+                stale.rebound(doubted, entry -> Objects.requireNonNull(footers.get(entry.key())));
         kept = Difference.minus(kept, rebound, entry -> entry);
 
         List<SourceFile> removed = Difference.minus(had, kept, entry -> entry).stream()

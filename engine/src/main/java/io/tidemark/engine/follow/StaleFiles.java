@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
@@ -9,9 +8,13 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Finds the files that a snapshot lists just as the table has them, and whose values may still have changed. */
 record StaleFiles(NodeContext node, TableState state) {
+    private static final int PARALLEL_READS = 8;
+
     /** The first format has no sequence numbers, so only the store can tell a file from an earlier one of its path. */
     List<LiveFiles.Entry> overwritten(List<LiveFiles.Entry> kept) {
         return changed(kept.stream()
@@ -38,10 +41,19 @@ record StaleFiles(NodeContext node, TableState state) {
         return sourceOf(entry).binding().names() != null;
     }
 
-    boolean isBoundOtherwise(LiveFiles.Entry entry, ParquetSource now) {
-        Binding before = sourceOf(entry).binding();
-        return !Objects.equals(before.names(), now.binding().names())
-                || !before.constants().equals(now.binding().constants());
+    /** Those that give other values as they are bound now. */
+    List<LiveFiles.Entry> rebound(List<LiveFiles.Entry> doubted, Function<LiveFiles.Entry, ParquetSource> now) {
+        Rebinding rebinding = new Rebinding(node.parquet(), state.schema().columns());
+        return node
+                .scheduler()
+                .map(
+                        doubted,
+                        PARALLEL_READS,
+                        entry -> Optional.of(entry)
+                                .filter(_ -> rebinding.changesValues(sourceOf(entry), now.apply(entry))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private ParquetSource sourceOf(LiveFiles.Entry entry) {
