@@ -83,8 +83,9 @@ public final class ScanPlanner {
                 : List.copyOf(selection.filesWithLiveMatches(table.reader(), at));
         List<DataFile> planned =
                 files.stream().map(id -> fileOf(table, snapshot, id)).toList();
-        dialect.checkReadable(
-                table.state().schema(), new SnapshotFiles(context, table, snapshot).asInspectedToday(planned), request);
+        SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot);
+        ofSnapshot.refuseMisledFilter(planned, request.path("filter"));
+        dialect.checkReadable(table.state().schema(), ofSnapshot.asInspectedToday(planned), request);
         return pageAndRest(table, snapshot, files, residual);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
@@ -72,11 +73,7 @@ final class SnapshotFiles {
      */
     List<Described> describe(List<DataFile> files, Dialect dialect) {
         new HandedFiles(context).requireUnchanged(files);
-        misread(files.stream()).forEach((source, quirk) -> {
-            throw ErrorCode.INVALID.error("Cannot hand " + source.location()
-                    + " to an Iceberg reader, which would misread it: " + quirk
-                    + ". Rewrite such files with `tidemark compact --purge`.");
-        });
+        misread(files.stream()).forEach(SnapshotFiles::refuse);
         Map<Long, RoaringBitmap> dead = new HashMap<>(deadPositions(files));
         dead.values().removeIf(RoaringBitmap::isEmpty);
         if (dialect != Dialect.JAVA) {
@@ -91,6 +88,23 @@ final class SnapshotFiles {
                         ? known
                         : describe(file, new RoaringBitmap()))
                 .toList();
+    }
+
+    /** For all the files of a plan, before its first page. */
+    void refuseMisledFilter(List<DataFile> files, JsonNode filter) {
+        if (filter.findValue("term") != null) {
+            quirksOf(files.stream()).forEach((source, quirk) -> {
+                if (HiddenNaN.misleadsOnlyFilters(source, quirk) && HiddenNaN.misleads(filter, quirk)) {
+                    refuse(source, quirk);
+                }
+            });
+        }
+    }
+
+    private static void refuse(ParquetSource source, String quirk) {
+        throw ErrorCode.INVALID.error("Cannot hand " + source.location()
+                + " to an Iceberg reader, which would misread it: " + quirk
+                + ". Rewrite such files with `tidemark compact --purge`.");
     }
 
     private static List<List<DataFile>> sharing(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
@@ -126,6 +140,12 @@ final class SnapshotFiles {
     }
 
     private Map<ParquetSource, String> misread(Stream<DataFile> files) {
+        Map<ParquetSource, String> quirks = quirksOf(files);
+        quirks.entrySet().removeIf(file -> HiddenNaN.misleadsOnlyFilters(file.getKey(), file.getValue()));
+        return quirks;
+    }
+
+    private Map<ParquetSource, String> quirksOf(Stream<DataFile> files) {
         return new MisreadFiles(context.parquet(), context.scheduler(), context.cache())
                 .among(files.map(DataFile::source), table.state().schema());
     }

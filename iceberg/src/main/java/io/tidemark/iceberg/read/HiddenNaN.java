@@ -1,0 +1,27 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.format.parquet.ParquetSource;
+import java.util.Locale;
+
+/** A NaN that a file's statistics hide misleads only a filter on its column, so an appended file is refused for no other read. */
+final class HiddenNaN {
+    private HiddenNaN() {}
+
+    /** A file has this quirk only if it has no other, and it quotes each such column. */
+    static boolean misleadsOnlyFilters(ParquetSource file, String quirk) {
+        return !file.outsideStore() && quirk.startsWith("the statistics of '") && quirk.endsWith("' hide a NaN");
+    }
+
+    static boolean misleads(JsonNode filter, String quirk) {
+        return filter.findValues("term").stream()
+                .map(term -> (term.isObject() ? term.path("term") : term).asText())
+                .anyMatch(path -> quotes(quirk.toLowerCase(Locale.ROOT), path.toLowerCase(Locale.ROOT)));
+    }
+
+    /** A nested field is quoted by its own name. */
+    private static boolean quotes(String quirk, String path) {
+        return quirk.contains("'" + path + "'")
+                || (path.contains(".") && quotes(quirk, path.substring(path.indexOf('.') + 1)));
+    }
+}
