@@ -7,8 +7,10 @@ import io.tidemark.engine.Lifetime;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,13 +31,22 @@ class ErrorsInTheBackgroundTest {
 
     @Test
     void aNodeExitsWhenAnErrorEndsWorkThatNobodyAwaits(@TempDir Path dir) throws Exception {
+        assertThat(outputOf(FailingNode.class, dir, NodeCommand.EXIT_ON_ERROR)).contains("StackOverflowError: planned");
+    }
+
+    @Test
+    void aServersFirstIcebergScanMayComeWhileItStops(@TempDir Path dir) throws Exception {
+        assertThat(outputOf(StoppingNode.class, dir, 0)).contains("The pool is there");
+    }
+
+    private static String outputOf(Class<?> program, Path dir, int status) throws Exception {
         Path log = dir.resolve("log");
         Process node = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-Xmx512m",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        FailingNode.class.getName(),
+                        program.getName(),
                         "--role=server",
                         "--listen=127.0.0.1:0",
                         "--store=" + dir.resolve("store"),
@@ -45,10 +56,22 @@ class ErrorsInTheBackgroundTest {
                 .start();
         try {
             assertThat(node.waitFor(2, TimeUnit.MINUTES)).isTrue();
-            assertThat(node.exitValue()).isEqualTo(NodeCommand.EXIT_ON_ERROR);
-            assertThat(Files.readString(log)).contains("StackOverflowError: planned");
+            assertThat(node.exitValue()).isEqualTo(status);
+            return Files.readString(log);
         } finally {
             node.destroyForcibly();
+        }
+    }
+
+    static final class StoppingNode {
+        private StoppingNode() {}
+
+        static void main(String[] arguments) {
+            Node.start(NodeOptions.parse(List.of(arguments)));
+            Runtime.getRuntime()
+                    .addShutdownHook(
+                            new Thread(() -> System.out.println("The pool is there: " + ThreadPools.getWorkerPool())));
+            System.exit(0);
         }
     }
 

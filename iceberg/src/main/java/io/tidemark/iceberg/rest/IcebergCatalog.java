@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.ThreadPools;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,8 @@ public final class IcebergCatalog {
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
 
     public IcebergCatalog(NodeContext context, Server server, ImportPolicy policy) {
+        // Its first use adds a shutdown hook, which would fail a request that a stopping server still answers.
+        ThreadPools.getWorkerPool();
         this.server = server;
         loader = new TableLoader(context);
         this.context = context;
