@@ -142,9 +142,7 @@ class CommandsTest {
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
         assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400");
-        assertThat(shell.rows("scan original"))
-                .map(row -> row.replace("\"", ""))
-                .contains("5,'=1+1,");
+        assertThat(shell.rows("scan original")).contains("\"5\",\"'=1+1\",");
         assertThat(shell.rows("scan original --raw-text")).contains("5,=1+1,");
     }
 
