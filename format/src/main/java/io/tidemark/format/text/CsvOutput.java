@@ -68,12 +68,11 @@ final class CsvOutput implements TextOutput {
             }
         }
         if (!held.isEmpty()) {
-            if (!hasGuard && held.size() < MOST_HELD_LINES && heldCharacters < MOST_HELD_CHARACTERS) {
+            if (!hasGuard && held.size() < MOST_HELD_LINES) {
                 hold(cells);
                 return;
             }
-            boolean quotesAll = held.stream().skip(1).noneMatch(CsvOutput::hasBareValue);
-            release(!rawText && (quotesAll || (hasGuard && !hasBareValue(cells))));
+            release(!rawText && (heldQuoteAll() || (hasGuard && !hasBareValue(cells))));
         }
         guardedLine = hasGuard;
         csv.writeRecord(cells);
@@ -84,6 +83,14 @@ final class CsvOutput implements TextOutput {
         for (String cell : cells) {
             heldCharacters += cell == null ? 0 : cell.length();
         }
+        // A large row is counted against the heap only until its answer has moved on.
+        if (heldCharacters >= MOST_HELD_CHARACTERS) {
+            release(!rawText && heldQuoteAll());
+        }
+    }
+
+    private boolean heldQuoteAll() {
+        return held.stream().skip(1).noneMatch(CsvOutput::hasBareValue);
     }
 
     private static boolean hasBareValue(String[] cells) {
