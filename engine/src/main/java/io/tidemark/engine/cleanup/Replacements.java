@@ -1,12 +1,16 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
 import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
@@ -25,8 +29,7 @@ record Replacements(NodeContext node, TableState state) {
     /** Few, since each takes the buffers of a scan. */
     private static final int PARALLEL_READS = 2;
 
-    /** A scan holds a page of each column, and a server may have less memory than the worker that wrote them. */
-    private static final int COLUMNS_PER_READ = 16;
+    private static final long MOST_BUFFER_BYTES = 32 << 20;
 
     /** The furthest horizon, up to the wanted one, that passes no such compaction. */
     long limit(long wanted) {
@@ -67,12 +70,27 @@ record Replacements(NodeContext node, TableState state) {
         try {
             ParquetReader reader =
                     new ParquetFiles(node.store(), node.scheduler(), new ReadCache(node.scheduler(), 0)).open(source);
-            Groups.ofSize(state.schema().columns(), COLUMNS_PER_READ)
-                    .forEach(columns -> reader.rows(columns)
-                            .forEachRemaining(_ -> node.scheduler().giveWay()));
+            // The rounds of many tables can fall together, so large files take turns.
+            HeapGate.during(node.scheduler(), Math.min(MOST_BUFFER_BYTES, 2 * source.size()), source.location(), () -> {
+                state.schema().columns().forEach(column -> read(reader, column));
+                return true;
+            });
             return Optional.empty();
         } catch (DamagedObjectException damage) {
             return Optional.of(source.location() + " cannot be read: " + damage.problem());
+        }
+    }
+
+    /** One at a time, since a server may have less memory than the worker that wrote them. */
+    private void read(ParquetReader reader, Column column) {
+        try {
+            reader.rows(List.of(column)).forEachRemaining(_ -> node.scheduler().giveWay());
+        } catch (NoRoomException e) {
+            // Such a page would never fit, and would hold up all expiry and erasure for good.
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            LOG.warn("Column {} of a compaction's output goes unread: {}", column.name(), e.getMessage());
         }
     }
 }
