@@ -61,9 +61,9 @@ use_java_at() {
 # Sets PYICEBERG_PYTHON to a Python that has the stock readers and writers that the tests use.
 use_python() {
   [[ ${PYICEBERG_PYTHON:-} ]] && return
-  provide pyclients "python=3.13 pyiceberg=0.11.1 pyarrow polars fastparquet python-duckdb sqlalchemy boto3 s3fs zstandard" \
+  provide pyiceberg "python=3.13 pyiceberg=0.11.1 pyarrow polars fastparquet python-duckdb sqlalchemy boto3 s3fs zstandard" \
     "Set PYICEBERG_PYTHON to a Python that has these packages"
-  export PYICEBERG_PYTHON=$tools/pyclients/bin/python
+  export PYICEBERG_PYTHON=$tools/pyiceberg/bin/python
 }
 
 listed_programs() {
