@@ -41,7 +41,10 @@ public final class Garbage {
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(Garbage::shards).map(Shard::slice);
         return Stream.concat(
-                files.stream().map(file -> file.source().location()),
+                files.stream()
+                        .flatMap(file -> Stream.concat(
+                                Stream.of(file.source().location()),
+                                Stream.ofNullable(file.source().storedSums()))),
                 Stream.of(vectors, keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)));
     }
 

@@ -86,7 +86,7 @@ public final class Compactor {
         ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
                 ? readers.parquet()
                 : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());
-        ParquetReader reader = parquet.open(source);
+        ParquetReader reader = parquet.openForCopy(source);
         geometries.add(reader);
         Iterator<Object[]> rows =
                 reader.rowsSkipping(schema.columns(), position -> vector.kills(position, Long.MAX_VALUE));

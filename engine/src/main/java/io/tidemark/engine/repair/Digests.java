@@ -10,8 +10,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Takes the digests of files taken in place, a few in each round of upkeep, so that a later repair has proof. */
+/** Takes the digests of files taken in place, a few in each round of upkeep, so that reads and repairs have proof. */
 public final class Digests {
     /** A trickle: an import of any size is not read in bulk unless its owner asks. */
     private static final double BYTES_PER_ROUND = 256 << 20;
@@ -28,19 +29,24 @@ public final class Digests {
     /** Files with dead rows come first, because any other can be indexed afresh for lack of proof. */
     public void round() {
         TableState state = term.state();
-        List<DataFile> wanted = state.filesAt(state.instant())
-                .filter(file -> lacksDigest(file) && !changed.contains(file.id()))
-                .filter(file -> !CompactionPlan.joinable(file, term.settings()))
-                .sorted(Comparator.comparing((DataFile file) -> file.vector() == null))
+        List<DataFile> undigested = roundOf(state.filesAt(state.instant())
+                .filter(Digests::lacksDigest)
+                .sorted(Comparator.comparing((DataFile file) -> file.vector() == null)));
+        new Examiner(term)
+                .accept(undigested, List.of(), false, Effort.BACKGROUND)
+                .forEach(finding -> changed.add(finding.file().id()));
+        changed.addAll(new Summing(term).sum(roundOf(Summing.due(term.state()).stream()), Effort.BACKGROUND));
+    }
+
+    private List<DataFile> roundOf(Stream<DataFile> files) {
+        List<DataFile> wanted = files.filter(
+                        file -> !changed.contains(file.id()) && !CompactionPlan.joinable(file, term.settings()))
                 .limit(FILES_PER_ROUND)
                 .toList();
-        if (!wanted.isEmpty()) {
-            List<DataFile> first = Groups.packed(wanted, file -> file.source().size() / BYTES_PER_ROUND)
-                    .getFirst();
-            new Examiner(term)
-                    .accept(first, List.of(), false, Effort.BACKGROUND)
-                    .forEach(finding -> changed.add(finding.file().id()));
-        }
+        return wanted.isEmpty()
+                ? wanted
+                : Groups.packed(wanted, file -> file.source().size() / BYTES_PER_ROUND)
+                        .getFirst();
     }
 
     static boolean lacksDigest(DataFile file) {

@@ -77,6 +77,9 @@ public record FileRepair(Term term) {
         if (!unproven.isEmpty()) {
             whileSettled.accept(unproven, () -> indexAfresh(left));
         }
+        if (digestAll) {
+            new Summing(term).sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
+        }
         TableState after = term.confirmedState();
         report(left.stream()
                 .filter(finding -> after.retains(finding.file().id()))

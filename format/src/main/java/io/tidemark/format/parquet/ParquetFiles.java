@@ -12,8 +12,11 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.identity.ContentDigest;
 import io.tidemark.format.parquet.identity.RestoredFile;
+import io.tidemark.format.parquet.identity.SummedFile;
+import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.read.FileEnd;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
@@ -25,6 +28,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -37,6 +41,8 @@ public final class ParquetFiles {
     private static final int WHOLE_FILE_BYTES = 256 << 10;
 
     private record FooterKey(ParquetSource origin) implements CacheKey {}
+
+    private record SumsKey(ParquetSource origin) implements CacheKey {}
 
     private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata, StoredFile stored) {}
 
@@ -83,6 +89,9 @@ public final class ParquetFiles {
             Projection projection =
                     new Projection(location, file.footer(), file.source().binding(), schema.columns());
             ParquetSource source = checkValues(file, schema, projection, rigor);
+            if (rigor != ValueCheck.Rigor.TRUSTING_TEXT) {
+                source = withDigestIfUnguarded(source, file);
+            }
             List<String> extra = projection.unusedFields();
             if (!extra.isEmpty() && !binding.byFieldId()) {
                 throw new DamagedObjectException(
@@ -109,8 +118,16 @@ public final class ParquetFiles {
     }
 
     public ParquetReader open(ParquetSource source) {
-        StoredFile file = stored(source);
-        return reader(source, footer(source, start -> file.read(start, source.size())), FileEnd.NONE);
+        return reader(source, footer(source), FileEnd.NONE, hasCheapSums(source));
+    }
+
+    /** For a reader whose rows get checksums of their own. It may first read the file whole, to hold it to its digest. */
+    public ParquetReader openForCopy(ParquetSource source) {
+        return reader(source, footer(source), FileEnd.NONE, source.digest() != null);
+    }
+
+    public boolean hasPageChecksums(ParquetSource source) {
+        return PageStream.hasChecksums(stored(source), footer(source));
     }
 
     /** As {@link ParquetReader#fetch}. If the footer is not cached, its read brings the page indexes too. */
@@ -125,7 +142,7 @@ public final class ParquetFiles {
             end[0] = FileEnd.read(stored(source), source.size(), source.footerLength(), scheduler);
             return end[0].copyFrom(start);
         });
-        return reader(source, footer, end[0]).fetch(columns, ascendingPositions, room);
+        return reader(source, footer, end[0], hasCheapSums(source)).fetch(columns, ascendingPositions, room);
     }
 
     /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
@@ -150,9 +167,55 @@ public final class ParquetFiles {
         return new StoredFile(RestoredFile.storeFor(store, cache, source), source.location(), source.etag());
     }
 
-    private ParquetReader reader(ParquetSource source, Footer footer, FileEnd end) {
+    private static boolean hasCheapSums(ParquetSource source) {
+        return source.digest() != null && (source.size() <= BlockSums.SMALL_FILE_BYTES || source.storedSums() != null);
+    }
+
+    private ParquetReader reader(ParquetSource source, Footer footer, FileEnd end, boolean checked) {
+        StoredFile file = stored(source);
+        if (checked) {
+            if (end.start() == 0) {
+                file = preloaded(file, end.bytes());
+            }
+            Optional<BlockSums> sums = sums(source, footer, file);
+            if (sums.isPresent()) {
+                file = SummedFile.of(file, sums.get());
+                end = FileEnd.NONE;
+            }
+        }
         return new ParquetReader(
-                new OpenFile(stored(source), source.size(), source, footer, end, scheduler, cache), source.binding());
+                new OpenFile(file, source.size(), source, footer, end, scheduler, cache), source.binding());
+    }
+
+    private Optional<BlockSums> sums(ParquetSource source, Footer footer, StoredFile file) {
+        return cache.get(
+                new SumsKey(source),
+                () -> SummedFile.sumsOf(
+                        source.size() <= WHOLE_FILE_BYTES ? preloaded(file, file.read(0, source.size())) : file,
+                        source,
+                        footer),
+                sums -> sums.map(BlockSums::sizeInBytes).orElse(0));
+    }
+
+    private static StoredFile preloaded(StoredFile file, byte[] whole) {
+        return new StoredFile(new PreloadedFile(file.store(), file.location(), whole), file.location(), file.etag());
+    }
+
+    /** Nothing else would notice a flipped bit in it. A large file gets its digest later. */
+    private static ParquetSource withDigestIfUnguarded(ParquetSource source, Inspected file) {
+        String etag = source.etag();
+        if (source.digest() != null
+                || source.size() > BlockSums.SMALL_FILE_BYTES
+                || etag == null
+                || PageStream.hasChecksums(file.stored(), file.footer())) {
+            return source;
+        }
+        return source.withIdentity(
+                etag, ContentDigest.of(file.stored().store(), source.location(), source.size(), etag, bytes -> {}));
+    }
+
+    private Footer footer(ParquetSource source) {
+        return footer(source, start -> stored(source).read(start, source.size()));
     }
 
     private Footer footer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
@@ -195,8 +258,7 @@ public final class ParquetFiles {
                 footer.rows(),
                 binding,
                 whole == null ? null : ContentDigest.of(whole));
-        ObjectStore loaded = whole == null ? file.store() : new PreloadedFile(file.store(), file.location(), whole);
-        return new Inspected(source, footer, metadata, new StoredFile(loaded, file.location(), file.etag()));
+        return new Inspected(source, footer, metadata, whole == null ? file : preloaded(file, whole));
     }
 
     private ParquetSource checkValues(Inspected file, Schema schema, Projection projection, ValueCheck.Rigor rigor) {

@@ -2,6 +2,8 @@ package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Origin;
+import io.tidemark.core.Since;
+import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.store.Locations;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param etag set for files taken in place, which others could overwrite
  * @param footerLength the bytes from the start of the footer to the end of the file
  * @param digest of all the bytes of a file taken in place, once something has read them
+ * @param blockSums where the {@link BlockSums} of a large file are stored, or {@link #NEEDS_NO_SUMS}
  */
 public record ParquetSource(
         String location,
@@ -20,8 +23,26 @@ public record ParquetSource(
         int footerChecksum,
         int rows,
         Binding binding,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest,
+
+        @Since(3) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        String blockSums)
         implements Origin {
+    /** For a file whose pages have checksums. */
+    public static final String NEEDS_NO_SUMS = "";
+
+    public ParquetSource(
+            String location,
+            long size,
+            @Nullable String etag,
+            int footerLength,
+            int footerChecksum,
+            int rows,
+            Binding binding,
+            @Nullable String digest) {
+        this(location, size, etag, footerLength, footerChecksum, rows, binding, digest, null);
+    }
+
     public ParquetSource(
             String location,
             long size,
@@ -39,10 +60,19 @@ public record ParquetSource(
     }
 
     public ParquetSource withBinding(Binding other) {
-        return new ParquetSource(location, size, etag, footerLength, footerChecksum, rows, other, digest);
+        return new ParquetSource(location, size, etag, footerLength, footerChecksum, rows, other, digest, blockSums);
     }
 
     public ParquetSource withIdentity(String newEtag, String newDigest) {
-        return new ParquetSource(location, size, newEtag, footerLength, footerChecksum, rows, binding, newDigest);
+        String sums = newDigest.equals(digest) ? blockSums : null;
+        return new ParquetSource(location, size, newEtag, footerLength, footerChecksum, rows, binding, newDigest, sums);
+    }
+
+    public ParquetSource withBlockSums(String sums) {
+        return new ParquetSource(location, size, etag, footerLength, footerChecksum, rows, binding, digest, sums);
+    }
+
+    public @Nullable String storedSums() {
+        return NEEDS_NO_SUMS.equals(blockSums) ? null : blockSums;
     }
 }

@@ -87,7 +87,8 @@ class LongPagesTest {
 
         assertThat(costOfText(openCold(), ROWS / 10)).isLessThan(source.size() / 10 + 3 * ONE_BLOCK);
         assertThat(costOfText(openCold(), ROWS - 1)).isLessThan(source.size() + ONE_BLOCK);
-        assertThat(longestRead.get()).isLessThanOrEqualTo(2 << 20);
+        // A small file with no page checksums is read in whole blocks of 4 KiB.
+        assertThat(longestRead.get()).isLessThanOrEqualTo((2 << 20) + (4 << 10));
     }
 
     @ParameterizedTest

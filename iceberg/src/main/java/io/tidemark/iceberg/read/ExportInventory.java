@@ -65,6 +65,12 @@ public record ExportInventory(JsonNode served) {
         }
     }
 
+    public ParquetSource withCommittedDigest(String path, ParquetSource found) {
+        return entryOf(path).path(DIGEST).textValue() instanceof String digest && found.etag() instanceof String etag
+                ? found.withIdentity(etag, digest)
+                : found;
+    }
+
     /** A path may spell a value otherwise, as 07 for 7. */
     private boolean areSame(JsonNode committed, Map<Integer, String> listed) {
         return committed.size() == listed.size()

@@ -54,7 +54,7 @@ record ExportedFiles(
         if (hasUuidBounds(found)) {
             throw notInPlace(file, "Iceberg Java would misread the bounds of its UUIDs");
         }
-        parquet.open(found).rows(view.schema().columns()).forEachRemaining(_ -> {});
+        parquet.openForCopy(found).rows(view.schema().columns()).forEachRemaining(_ -> {});
         return view.dataFile(file.location(), found.size(), found.rows(), Map.of());
     }
 
@@ -63,7 +63,7 @@ record ExportedFiles(
         ParquetSource found = inspect(file);
         try (Upload upload = target.upload(key)) {
             ParquetWriter writer = new ParquetWriter(columns, upload);
-            ParquetReader reader = parquet.open(found);
+            ParquetReader reader = parquet.openForCopy(found);
             reader.rows(columns).forEachRemaining(writer::write);
             GeoNotes geometries = new GeoNotes(columns);
             geometries.add(reader);
@@ -79,7 +79,7 @@ record ExportedFiles(
                 view.schema(),
                 fields -> new Binding(fields.stream().anyMatch(field -> field.id() != null), constantsOf(file)));
         inventory.requireCommitted(file.location(), found);
-        return found;
+        return inventory.withCommittedDigest(file.location(), found);
     }
 
     private boolean hasUuidBounds(ParquetSource file) {

@@ -28,6 +28,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
     @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),
+    @JsonSubTypes.Type(value = FilesSummed.class, name = "files-summed"),
     @JsonSubTypes.Type(value = FilesWithdrawn.class, name = "files-withdrawn"),
     @JsonSubTypes.Type(value = FollowingBegun.class, name = "following-begun"),
     @JsonSubTypes.Type(value = FollowingTroubled.class, name = "following-troubled"),

@@ -10,8 +10,11 @@ import java.util.function.Consumer;
 
 /** Tells a file's bytes from any others: the first half of their SHA-256, in hex. */
 public final class ContentDigest {
+    static final String MISMATCH = "its bytes are not those that were committed";
+
     private static final int KEPT_BYTES = 16;
     private static final int READ_BYTES = 8 << 20;
+    private static final int SMALL_READ_BYTES = 1 << 20;
 
     private ContentDigest() {}
 
@@ -23,10 +26,16 @@ public final class ContentDigest {
 
     /** Reads the whole object, which must keep its ETag meanwhile. */
     public static String of(ObjectStore store, ObjectInfo object, Consumer<byte[]> alsoTo) {
+        return of(store, object.location(), object.size(), object.etag(), alsoTo);
+    }
+
+    public static String of(ObjectStore store, String location, long size, String etag, Consumer<byte[]> alsoTo) {
         MessageDigest digest = start();
-        for (long offset = 0; offset < object.size(); offset += READ_BYTES) {
-            Slice slice = new Slice(object.location(), offset, Math.min(READ_BYTES, object.size() - offset));
-            byte[] bytes = store.read(slice, object.etag());
+        // Many small files are read at once.
+        int step = size > READ_BYTES ? READ_BYTES : SMALL_READ_BYTES;
+        for (long offset = 0; offset < size; offset += step) {
+            Slice slice = new Slice(location, offset, Math.min(step, size - offset));
+            byte[] bytes = store.read(slice, etag);
             digest.update(bytes);
             alsoTo.accept(bytes);
         }
@@ -41,11 +50,11 @@ public final class ContentDigest {
         }
     }
 
-    private static MessageDigest start() {
+    static MessageDigest start() {
         return algorithm("SHA-256");
     }
 
-    private static String finish(MessageDigest digest) {
+    static String finish(MessageDigest digest) {
         return HexFormat.of().formatHex(digest.digest(), 0, KEPT_BYTES);
     }
 }

@@ -60,7 +60,7 @@ public record Examination(Likeness likeness, ParquetSource found, String problem
                 etag == null || untouched || source.digest() != null ? List.of() : EtagRecipe.guess(etag, now.size());
         String digest = ContentDigest.of(store, now, bytes -> recipes.forEach(recipe -> recipe.update(bytes)));
         if (source.digest() != null && !digest.equals(source.digest())) {
-            return new Examination(Likeness.OTHER, source, "its bytes are not those that were committed");
+            return new Examination(Likeness.OTHER, source, ContentDigest.MISMATCH);
         }
         ParquetSource found = source.withIdentity(now.etag(), digest);
         // Only Tidemark and a table's writers write in our own store, and never twice under one name.

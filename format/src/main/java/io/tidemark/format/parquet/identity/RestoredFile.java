@@ -47,8 +47,7 @@ public final class RestoredFile extends ForwardingStore {
                     Examination.requireSameFooter(store, source, now);
                     String digest = source.digest();
                     if (digest != null && !digest.equals(ContentDigest.of(store, now, bytes -> {}))) {
-                        throw new DamagedObjectException(
-                                source.location(), "its bytes are not those that were committed");
+                        throw new DamagedObjectException(source.location(), ContentDigest.MISMATCH);
                     }
                     return true;
                 },

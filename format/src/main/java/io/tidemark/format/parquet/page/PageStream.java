@@ -4,6 +4,8 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.HighWater;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
+import io.tidemark.format.parquet.footer.Footer;
+import io.tidemark.format.parquet.footer.StoredFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
 public final class PageStream implements Pages {
+    private static final int USUAL_HEADER_BYTES = 2 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 20;
     /** The most that zstd can achieve. Of the other codecs only Brotli can do better. */
     private static final long MAX_COMPRESSION_RATIO = 1 << 15;
@@ -37,6 +40,21 @@ public final class PageStream implements Pages {
         this.rowsBefore = firstRow;
         this.dictionary = dictionary;
         this.page = page;
+    }
+
+    /** Whether the file's writer gave its pages checksums, as its first page shows. */
+    public static boolean hasChecksums(StoredFile file, Footer footer) {
+        return footer.groups().stream()
+                .flatMap(group -> group.chunks().stream())
+                .limit(1)
+                .allMatch(chunk -> {
+                    Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
+                    window.readInStepsOf(USUAL_HEADER_BYTES);
+                    return chunk.seal() != null
+                            || new PageStream(chunk, window, 0, null, new Page(file.heapRoom()))
+                                    .readHeader()
+                                    .isSetCrc();
+                });
     }
 
     @Override
@@ -85,6 +103,14 @@ public final class PageStream implements Pages {
             }
         }
         return false;
+    }
+
+    /** Reads the pages that are left, which must end just before this row. */
+    public void requireEndAt(int row) {
+        while (next()) {}
+        if (rowsBefore != row) {
+            throw damaged("its offset index and its pages differ about their rows", null);
+        }
     }
 
     /** Reads only the header of a flat column's next page, and returns the length of its body, or -1 at the end. */

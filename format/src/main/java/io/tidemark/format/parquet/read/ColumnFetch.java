@@ -68,6 +68,7 @@ final class ColumnFetch {
     private @Nullable PageIndex index;
     private @Nullable PlainValues dictionary;
     private @Nullable Cursor cursor;
+    private @Nullable PageStream unchecked;
     private boolean dictionaryRequested;
     private boolean hasOnlyWantedRows;
     private int nextRow;
@@ -127,6 +128,7 @@ final class ColumnFetch {
     /** A cursor at the next of the requested rows, which the caller then reads. */
     Cursor seek(int row) {
         if (cursor == null || row >= spanEndRow) {
+            checkSpan();
             Span span = spans.remove();
             pick(span);
             nextRow = span.firstRow;
@@ -137,6 +139,14 @@ final class ColumnFetch {
         cursor.skipRows(hasOnlyWantedRows ? 0 : row - nextRow);
         nextRow = row + 1;
         return cursor;
+    }
+
+    /** No checksum covers an offset index, so the rows read from a span count only once it has the stated number. */
+    void checkSpan() {
+        if (unchecked != null) {
+            unchecked.requireEndAt(spanEndRow);
+            unchecked = null;
+        }
     }
 
     private void request(Span span, int[] rows, int from, int to, RangeReads reads) {
@@ -180,7 +190,9 @@ final class ColumnFetch {
     private Pages whole(Span span) {
         ByteBuffer first = span.readFromStart ? span.reads.get(0).bytes() : ByteBuffer.allocate(0);
         Window window = new Window(file.stored(), span.extent.start(), span.extent.end(), first);
-        return new PageStream(chunk, window, span.firstRow, dictionary(), page);
+        PageStream pages = new PageStream(chunk, window, span.firstRow, dictionary(), page);
+        unchecked = chunk.indexLength() > 0 && chunk.seal() == null ? pages : null;
+        return pages;
     }
 
     private void requestDictionary(RangeReads reads) {

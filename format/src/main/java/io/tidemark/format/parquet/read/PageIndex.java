@@ -106,8 +106,10 @@ record PageIndex(long[] starts, int[] firstRows) {
             if (!ordered || firstRow > chunk.rows() || location.getOffset() >= chunk.end()) {
                 throw new IllegalArgumentException("Pages are out of order");
             }
-            // A page with no rows joins its neighbour.
-            if (spans == 0 || (firstRow > firstRows[spans - 1] && firstRow < chunk.rows())) {
+            // A page with no rows joins the span before it, where it shifts no row if it has some after all.
+            if (spans > 0 && firstRow == firstRows[spans - 1]) {
+                starts[spans - 1] = location.getOffset();
+            } else if (spans == 0 || firstRow < chunk.rows()) {
                 starts[spans] = location.getOffset();
                 firstRows[spans++] = firstRow;
             }

@@ -116,6 +116,7 @@ public final class RowFetch {
                 uncharged = 0;
             }
         }
+        columns.forEach(ColumnFetch::checkSpan);
         rowMemory.take(uncharged);
         return rows;
     }

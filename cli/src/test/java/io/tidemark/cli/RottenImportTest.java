@@ -1,0 +1,96 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A bit flips in a large imported file that has no page checksums, and its size, time and inode stay. */
+class RottenImportTest {
+    private static final long ROWS = 600_000;
+    private static final long ROTTEN_ID = 300_001;
+
+    @TempDir
+    Path folder;
+
+    private Site site;
+    private Path file;
+
+    @BeforeEach
+    void importAndTakeTheDigest() throws IOException {
+        site = new Site(
+                folder,
+                folder.resolve("store"),
+                "--set",
+                "upkeep_millis=3600000",
+                "--set",
+                "file_rows=100",
+                "--level-delay-seconds",
+                "1");
+        file = site.put("t/owned.parquet", 1, ROWS);
+        site.shell.ok("import t lake/t --key id");
+        site.shell.ok("index create t id --name sorted --layout sorted");
+        Site.eventually()
+                .until(() ->
+                        site.client.get("/v1/tables/t").path("feature_level").asInt() >= 3);
+        site.shell.ok("repair t --digest");
+    }
+
+    @AfterEach
+    void stop() {
+        site.close();
+    }
+
+    @Test
+    void everyReaderNamesTheFile() throws IOException {
+        site.shell.ok("clean t");
+        assertThat(sums()).hasSize(1);
+        site.shell.ok("delete t --key 1");
+        site.shell.ok("compact t");
+
+        flipABit();
+
+        site.shell.fails(1, "scan t", "owned.parquet");
+        site.shell.fails(1, "export t copy", "owned.parquet");
+        site.shell.fails(1, "export t same --in-place", "owned.parquet");
+        site.shell.fails(1, "compact t --purge", "owned.parquet");
+        flipABit();
+        assertThat(site.ids("lookup t sorted " + ROTTEN_ID)).containsExactly(ROTTEN_ID);
+    }
+
+    @Test
+    void theDigestStandsInForLostSums() throws IOException {
+        Files.delete(sums().getFirst());
+        flipABit();
+        site.shell.fails(1, "scan t", "owned.parquet");
+
+        flipABit();
+        assertThat(site.ids("lookup t sorted " + ROTTEN_ID)).containsExactly(ROTTEN_ID);
+    }
+
+    private List<Path> sums() throws IOException {
+        try (Stream<Path> objects = Files.walk(folder.resolve("store/tables"))) {
+            return objects.filter(path -> path.toString().endsWith(".sums")).toList();
+        }
+    }
+
+    private void flipABit() throws IOException {
+        FileTime time = Files.getLastModifiedTime(file);
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(ROTTEN_ID * Long.BYTES);
+            int old = bytes.read();
+            bytes.seek(ROTTEN_ID * Long.BYTES);
+            bytes.write(old ^ 1);
+        }
+        Files.setLastModifiedTime(file, time);
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.identity.BlockSums;
+import io.tidemark.timeline.change.FilesSummed;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Has workers take the block sums of large files, so that a read of a few rows can be held to a file's digest. */
+record Summing(Term term) {
+    private static final int FILES_PER_BATCH = 256;
+
+    static List<DataFile> due(TableState state) {
+        return state.header().level() < FilesSummed.FEATURE_LEVEL
+                ? List.of()
+                : state.filesAt(state.instant())
+                        .filter(file -> lacksSums(file.source()))
+                        .toList();
+    }
+
+    /** Returns the ids of the files that could not be read. */
+    List<Long> sum(List<DataFile> files, Effort effort) {
+        return Groups.ofSize(files, FILES_PER_BATCH).stream()
+                .flatMap(batch -> sumBatch(batch, effort).stream())
+                .toList();
+    }
+
+    private List<Long> sumBatch(List<DataFile> batch, Effort effort) {
+        try (Job job = Job.pinned(term, Pin.Kind.REPAIR, effort.patience())) {
+            TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+            double taskBytes = term.settings().fileBytes();
+            Map<Long, FilesSummed.Sums> summed = new TreeMap<>();
+            job.awaitAll(Groups.packed(batch, file -> file.source().size() / taskBytes).stream()
+                            .map(group -> job.run(new SumFiles(group, job.output()), tasks))
+                            .toList())
+                    .forEach(result -> summed.putAll(result.byFile()));
+            job.await(job.record(new FilesSummed(job.pin(), summed)));
+            return batch.stream()
+                    .map(DataFile::id)
+                    .filter(id -> !summed.containsKey(id))
+                    .toList();
+        }
+    }
+
+    private static boolean lacksSums(ParquetSource file) {
+        return file.digest() != null && file.blockSums() == null && file.size() > BlockSums.SMALL_FILE_BYTES;
+    }
+}

@@ -1,0 +1,25 @@
+# A flipped bit in an imported file gave another value
+
+**Found by** an outside test of imported files, from a caveat in the manual. With pyarrow's defaults a file has no page CRCs. A bit flipped while size, time and inode stayed, a
+lookup gave 31340094293 for 31340094037, and a purge copied that into a file with checksums.
+
+**Cause.** Only `repair` ever looked at a file's digest.
+
+**Fix.** Reads of such a file go through `SummedFile`, which reads whole blocks and checks each one's CRC32C. The sums are taken in the same pass as a SHA-256 that must match the digest.
+
+| Option | Verdict |
+| --- | --- |
+| Check the digest once in each process | Misses every flip after the first read. |
+| Check the digest at each read | A lookup of 10,500 rows in as many large files would read 5 TB. |
+| Supply the missing CRC of each page | Needs a walk through the page headers, and covers neither those nor the offset index. |
+| **Sums of blocks** | Taken. A reader takes them itself for a file of up to 4 MiB. For a larger one a worker stores them, at most 64 KiB, and a record of level 3 names them. |
+| Sums of every file at import | 120 TB read before the first lookup. Rejected, as for [digests](file-identity.md). |
+
+An import now takes the digest of a file of up to 4 MiB that has no page CRCs. Compaction and export hold a file of any size to its digest, with or without stored sums. Lost sums are taken again from the file.
+
+**Cost.** For files with no page CRCs: up to 4 MiB, one more whole read at the commit and one in each node that reads the file, and a flipped bit makes all of it unreadable there. Above that, a second
+whole read in the background, one request more for a node's first read, and up to two blocks more for each read. Other files of up to 4 MiB cost one more request at the commit and at a first read. Not timed.
+
+**Tests.** `FlippedBitsTest.aDigestStandsInForPageChecksums` and `RottenImportTest`. `RepairTest` needed a larger file for its cases with no digest, and `LongPagesTest` allows one block more in a read.
+
+**Left.** Nothing can tell a flip before the digest. Iceberg clients read the file themselves.
