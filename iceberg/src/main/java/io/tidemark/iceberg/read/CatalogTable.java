@@ -6,12 +6,15 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A table as an Iceberg client asked for it: {@code name} for the latest snapshot, or {@code name@instant}.
@@ -39,7 +42,18 @@ public record CatalogTable(
     }
 
     public Optional<Snapshot> current() {
-        return snapshots.descendingMap().values().stream().findFirst();
+        return newestFirst().findFirst();
+    }
+
+    /** Oldest first. */
+    List<Snapshot> listedTo(Audience audience) {
+        return audience.listed(state, snapshots.descendingMap().sequencedValues()).stream()
+                .map(stored -> SnapshotIds.served(state, stored))
+                .toList();
+    }
+
+    private Stream<Snapshot> newestFirst() {
+        return snapshots.descendingMap().values().stream().map(stored -> SnapshotIds.served(state, stored));
     }
 
     /** Finds a snapshot by its id, or the one that stands for an instant. Empty before the first. */
