@@ -27,6 +27,8 @@ import org.roaringbitmap.RoaringBitmap;
  * or snapshot needs it first.
  */
 public final class MetadataFolder {
+    private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
+
     private record SizeOf(OwnObject origin) implements CacheKey {}
 
     private final ObjectStore store;
@@ -41,9 +43,11 @@ public final class MetadataFolder {
         this.view = view;
     }
 
-    /** A file's dead rows only ever grow, so their count tells one set of them from another. */
+    /** Clients cache it by its path, and after a restore the same file id and count can stand for other rows. */
     public DeleteFile deletes(org.apache.iceberg.DataFile data, long fileId, RoaringBitmap dead) {
-        String name = forThisAddress("deletes-" + fileId + "-" + dead.getCardinality() + ".parquet");
+        long[] sum = {data.location().hashCode()};
+        dead.forEach((int position) -> sum[0] = Long.rotateLeft(sum[0] ^ position, 29) * ODD_MIXER);
+        String name = forThisAddress("deletes-" + fileId + "-" + Long.toHexString(sum[0]) + ".parquet");
         long size = ensure(name, () -> PositionDeletes.encode(data.location(), dead));
         return view.deleteFile(data, path(name), size, dead.getCardinality());
     }

@@ -110,7 +110,7 @@ final class ManifestLists {
     }
 
     private String nameOf(String kind) {
-        return prefix() + kind + "-" + snapshot.instant() + ".avro";
+        return prefix() + kind + "-" + snapshot.id() + ".avro";
     }
 
     /** Lists that releases up to 0.3.0 wrote let some readers pass, so these have other names. */

@@ -13,6 +13,7 @@ import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,10 @@ public final class ScanPlanner {
         List<Long> files = Json.read("plan task", () -> JsonUtil.getLongList("files", token));
         Snapshot snapshot = table.state().snapshots().get(token.path("instant").asLong());
         if (snapshot == null
-                || !token.path("table").asText().equals(table.state().id())) {
+                || !token.path("table").asText().equals(table.state().id())
+                || (token.has("history")
+                        && token.get("history").asLong()
+                                != SnapshotIds.fingerprintAt(table.state(), snapshot.instant()))) {
             throw ErrorCode.EXPIRED.error("Cannot finish the plan: its snapshot has expired. Scan again.");
         }
         return pageAndRest(table, snapshot, files, token.path("filter"));
@@ -131,6 +135,7 @@ public final class ScanPlanner {
 
     private static String token(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {
         ObjectNode token = Json.object().put("table", table.state().id()).put("instant", snapshot.instant());
+        token.put("history", SnapshotIds.fingerprintAt(table.state(), snapshot.instant()));
         files.forEach(token.putArray("files")::add);
         return token.set("filter", filter).toString();
     }

@@ -71,8 +71,7 @@ public final class TableLoader {
     }
 
     private Loaded load(CatalogTable table, Audience audience, int withManifests) {
-        List<Snapshot> snapshots =
-                audience.listed(table.state(), table.snapshots().descendingMap().sequencedValues());
+        List<Snapshot> snapshots = table.listedTo(audience);
         int firstWhole = Math.max(0, snapshots.size() - withManifests);
         List<Snapshot> whole = snapshots.subList(firstWhole, snapshots.size());
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
