@@ -97,6 +97,16 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 commit.imports());
     }
 
+    /**
+     * For rows that are uploaded, whose parts keep no unit. The first unit is recorded now and not at the commit, since
+     * the parts of one commit may differ.
+     */
+    public void holdToUnits(TableState table, Map<String, String> unitsByField) {
+        DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
+        units.add("the Parquet file", unitsByField);
+        declare(table, List.of(), units);
+    }
+
     /** Earlier releases recorded no unit, but the oldest file with a value shows it if it is still as its writer left it. */
     private DurationUnits.Earlier earlier(TableState table, String field) {
         List<DataFile> oldest =
