@@ -28,8 +28,7 @@ import java.util.Map;
  * @param spreadPages workers read a batch of a lookup's rows, or of footers, if it takes this many pages
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
- * @param closingWaitMillis the longest wait of a commit with no entries while a build closes, up to 10 s. More lets a build end beside
- *     steady commits that are slow to index, but blocks their writers for over the promised second (journal/closing-beside-large-commits.md).
+ * @param closingWaitMillis has no effect, since no commit waits for a build. Nodes that are started with it still start.
  */
 public record Settings(
         long upkeepMillis,

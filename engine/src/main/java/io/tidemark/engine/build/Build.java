@@ -25,10 +25,10 @@ final class Build {
     private final FinalCheck finalCheck;
     private final BuildFailures failures;
 
-    Build(Term term, IndexSpec index, Closing closing) {
+    Build(Term term, IndexSpec index) {
         this.term = term;
         this.index = index;
-        this.finalCheck = new FinalCheck(term, index, closing);
+        this.finalCheck = new FinalCheck(term, index);
         this.failures = new BuildFailures(term, index);
     }
 

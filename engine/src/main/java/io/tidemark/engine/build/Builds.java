@@ -15,12 +15,10 @@ public final class Builds {
     private static final Duration PAUSE_BETWEEN_ATTEMPTS = Duration.ofMillis(500);
 
     private final Term term;
-    private final Closing closing;
     private final Set<Long> started = new HashSet<>();
 
     public Builds(Term term) {
         this.term = term;
-        this.closing = new Closing(term);
     }
 
     public void start() {
@@ -36,10 +34,6 @@ public final class Builds {
         return planned.instant();
     }
 
-    public Closing closing() {
-        return closing;
-    }
-
     private synchronized void startMissing() {
         TableState state = term.state();
         started.retainAll(state.indexes().keySet());
@@ -50,7 +44,7 @@ public final class Builds {
                                 () -> term.state().indexes().get(index.id()) instanceof Index now && now.building(),
                                 "Building index " + index.name() + " of table " + state.name(),
                                 PAUSE_BETWEEN_ATTEMPTS,
-                                new Build(term, index.spec(), closing)::run);
+                                new Build(term, index.spec())::run);
             }
         }
     }

@@ -43,8 +43,9 @@ public final class DebtPayer {
                 () -> pay(patience(), file -> !unreadable.has(file.source().location())));
     }
 
-    void payNow() {
-        pay(Duration.ZERO, file -> true);
+    /** Covers all the debt of the job's snapshot. */
+    void payAll(Job job) {
+        pay(job, _ -> true);
     }
 
     /** A followed table has no commits for a record to hold up, and every one of its files is debt. */
@@ -57,17 +58,20 @@ public final class DebtPayer {
             return;
         }
         try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
-            List<DataFile> files = owed(job.snapshot()).filter(wanted).toList();
-            long taskRows =
-                    term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
-            job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
-                    .map(group -> IndexTasks.index(job, groupFor(group), index, group, IndexFiles.Purpose.LATER_FILES)
-                            .thenCompose(run -> job.record(new FilesCovered(job.pin(), index.id(), run))))
-                    .toList());
+            pay(job, wanted);
         }
     }
 
-    static boolean isQuick(Term term, long rows) {
+    private void pay(Job job, Predicate<DataFile> wanted) {
+        List<DataFile> files = owed(job.snapshot()).filter(wanted).toList();
+        long taskRows = term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
+        job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
+                .map(group -> IndexTasks.index(job, groupFor(group), index, group, IndexFiles.Purpose.LATER_FILES)
+                        .thenCompose(run -> job.record(new FilesCovered(job.pin(), index.id(), run))))
+                .toList());
+    }
+
+    private static boolean isQuick(Term term, long rows) {
         return rows <= 2 * term.settings().smallRunRows();
     }
 

@@ -6,7 +6,7 @@
  *   <li>{@code Build} divides the table into segments. {@code SegmentBackfill} has workers sort each in pieces ({@code
  *       IndexFiles}), and merge those by key range ({@code MergeRange}).
  *   <li>{@code DebtPayer} covers the files that come without entries meanwhile.
- *   <li>{@code FinalCheck} makes the index ready at zero debt. If stragglers keep it above that, {@code Closing} holds them.
+ *   <li>{@code FinalCheck} makes the index ready at zero debt, or at a cut if stragglers keep it above that.
  * </ol>
  *
  * <p>{@code BuildFailures} decides what happens when a step fails.

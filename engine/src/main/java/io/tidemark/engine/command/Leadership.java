@@ -35,7 +35,7 @@ public record Leadership(
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
-        Follower follower = new Follower(term, builds.closing());
+        Follower follower = new Follower(term);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();
         builds.start();

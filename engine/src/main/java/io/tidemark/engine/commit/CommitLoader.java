@@ -36,7 +36,7 @@ final class CommitLoader {
     private final List<PartToken> tokens;
     private final List<String> files;
     private final @Nullable CatalogFiles catalog;
-    /** Names what this server writes for the files: their keys, and entries while a build is closing. */
+    /** Names the keys that this server writes for the files. */
     private final UploadName upload;
 
     CommitLoader(Leadership leader, Commit commit) {
@@ -104,11 +104,10 @@ final class CommitLoader {
             catalog.requireStored(node);
             catalog.putInOrder(parts);
         }
-        List<Part> covered = leader.builds().closing().withEntries(parts, upload);
-        boolean usedUpload = !covered.equals(parts) || (needsKeys && !sources.isEmpty());
+        boolean usedUpload = needsKeys && !sources.isEmpty();
         return new Committed(
                 claim(usedUpload),
-                covered,
+                parts,
                 firstImport,
                 catalog == null || catalog.deleted() == null
                         ? Map.of()

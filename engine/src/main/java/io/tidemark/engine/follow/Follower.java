@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.build.Closing;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.Cleaned;
@@ -43,7 +42,6 @@ public final class Follower {
     private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
 
     private final Term term;
-    private final Closing closing;
     private final SharedRuns<SourceHead> runs;
     private final AtomicBoolean started = new AtomicBoolean();
     private @Nullable Mirror mirror;
@@ -51,9 +49,8 @@ public final class Follower {
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
 
-    public Follower(Term term, Closing closing) {
+    public Follower(Term term) {
         this.term = term;
-        this.closing = closing;
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.caughtUpNanos = term.scheduler().nanoTime();
     }
@@ -239,7 +236,7 @@ public final class Follower {
         }
         new NestedIncludes(term).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term, closing::letFinish);
+            mirror = new Mirror(term);
         }
         mirror.reach(head);
         if (retakeWanted) {

@@ -42,7 +42,6 @@ final class Mirror {
     private final Term term;
     private final Workers workers;
     private final IndexedDeletes indexedDeletes;
-    private final Runnable beforeRecording;
     private final PassingOver passing;
 
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
@@ -54,11 +53,10 @@ final class Mirror {
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
-    Mirror(Term term, Runnable beforeRecording) {
+    Mirror(Term term) {
         this.term = term;
         this.workers = new Workers(term);
         this.indexedDeletes = new IndexedDeletes(term);
-        this.beforeRecording = beforeRecording;
         this.passing = new PassingOver(term.node().store(), term.scheduler());
     }
 
@@ -234,7 +232,6 @@ final class Mirror {
         }
         List<DeleteSearch.Share> shares = new DeleteSearch(term, head.layout(), round).divide(complete, indexedDeletes);
         if (shares.isEmpty()) {
-            beforeRecording.run();
             record(round, null);
             return true;
         }
@@ -253,7 +250,6 @@ final class Mirror {
                 deletes.revived().forEach(id -> renewed.put(id, round.renew(id)));
                 deletes.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
             }
-            beforeRecording.run();
             if (term.state().instant() >= firstInstant) {
                 lead = Math.min(LONGEST_LEAD, lead * 10);
             }

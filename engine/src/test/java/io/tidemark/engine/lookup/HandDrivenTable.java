@@ -377,7 +377,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
         apply(new BackfillDivided(id, List.of()));
         long cut = apply(new SegmentCut(id, 0, List.of()));
         apply(new RangeMerged(id, 0, cut, 0, List.of()));
-        apply(new IndexReadied(id));
+        apply(IndexReadied.whole(id));
     }
 
     private Ledger.Claim claim() {

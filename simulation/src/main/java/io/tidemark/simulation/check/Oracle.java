@@ -48,6 +48,7 @@ public final class Oracle implements StoreWatcher {
     private final Auditor auditor;
     private final RecordPaths paths;
     private final RowCopies copies;
+    private final Readiness readiness = new Readiness();
     private final Retentions retentions;
     private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
@@ -310,6 +311,7 @@ public final class Oracle implements StoreWatcher {
                     () -> "A build failed for no reason: " + failed.reason());
         }
         StateInvariants.check(before, after);
+        readiness.check(before, after);
         retentions.check(before, change, after);
         Set<String> alreadyChecked = neededAt(before.instant());
         for (String location : neededAt(after.instant())) {

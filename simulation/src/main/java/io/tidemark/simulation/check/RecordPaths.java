@@ -2,7 +2,6 @@ package io.tidemark.simulation.check;
 
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.part.Part;
-import io.tidemark.format.run.Shard;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.BackfillDivided;
@@ -33,7 +32,6 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -62,7 +60,10 @@ final class RecordPaths {
                 world.reachIf(backfills(after).count() > 1, RarePath.SEVERAL_BUILDS_AT_ONCE);
                 world.reachIf(plan.name().equals(KeyIndexing.NAME), RarePath.KEY_INDEX_UNASKED);
             }
-            case IndexReadied _ -> world.reach(RarePath.INDEX_READY);
+            case IndexReadied readied -> {
+                world.reach(RarePath.INDEX_READY);
+                world.reachIf(!after.index(readied.index()).coverage().debt().isEmpty(), RarePath.READY_AT_A_CUT);
+            }
             case IndexFailed _ -> world.reach(RarePath.INDEX_ABORTED);
             case IndexDropped _ -> world.reach(RarePath.INDEX_DROPPED);
             case BackfillDivided divided -> world.reachIf(!divided.laterStarts().isEmpty(), RarePath.SEVERAL_SEGMENTS);
@@ -134,14 +135,7 @@ final class RecordPaths {
         world.reachIf(commit.firstImport(), RarePath.FIRST_IMPORT);
         for (Part part : commit.parts()) {
             for (Index index : after.indexes().values()) {
-                List<Shard> entries = part.entries().get(index.id());
-                if (entries != null) {
-                    // A writer's own entries lie in its sidecar.
-                    world.reachIf(
-                            entries.stream()
-                                    .anyMatch(shard -> !shard.slice().location().endsWith(".part")),
-                            RarePath.COMMIT_INDEXED_WHILE_CLOSING);
-                } else if (part.data() != null && index.maintained()) {
+                if (!part.entries().containsKey(index.id()) && part.data() != null && index.maintained()) {
                     world.reach(index.ready() ? RarePath.STRAGGLER_AFTER_READY : RarePath.STRAGGLER_DURING_A_BUILD);
                 }
             }

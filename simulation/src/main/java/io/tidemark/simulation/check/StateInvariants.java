@@ -79,9 +79,5 @@ final class StateInvariants {
         Violation.unless(
                 earlier.building(),
                 () -> "Index " + index.name() + " was " + earlier.status() + " and is now " + index.status());
-        Violation.unless(
-                !index.ready() || index.coverage().debt().isEmpty(),
-                () -> "Index " + index.name() + " became ready with debt "
-                        + index.coverage().debt());
     }
 }

@@ -137,9 +137,18 @@ final class Mutations {
                     new Edit("ClipPieces", "ranges.get(place)", "place")),
             new Mutation(
                     "final-check",
-                    "An index becomes ready only with zero debt",
+                    "An index becomes ready only with zero debt, or with none up to a cut and little after it",
                     "Ignore the debt",
-                    new Edit("IndexReadied", "building.coverage().debt().isEmpty()", "true")),
+                    new Edit("IndexReadied", "debt.isEmpty() ||", "true ||")),
+            new Mutation(
+                            "final-cut",
+                            "Every file up to the cut has its run",
+                            "Allow any small debt",
+                            new Edit("IndexReadied", "debt.since() > cut", "cut != Long.MAX_VALUE"))
+                    .after(new Edit(
+                            "FinalCheck",
+                            "payer.payAll(job);",
+                            "if (passes(new IndexReadied(index.id(), job.pin()))) return; payer.payAll(job);")),
             new Mutation(
                     "read-debt",
                     "Lookups read a straggler's files directly until they are covered",

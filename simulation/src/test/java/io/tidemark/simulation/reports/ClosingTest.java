@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers register files with no pause, so the debt is never zero by luck. */
 class ClosingTest {
@@ -30,12 +31,15 @@ class ClosingTest {
     private static final Settings EVERY_COMMIT_IS_LARGE =
             Settings.DEFAULT.with(Map.of("small_run_rows", "1", "upkeep_millis", "86400000"));
 
+    /** In simulated time: what a commit's own requests take at most. */
+    private static final Duration NO_WAIT = Duration.ofMillis(500);
+
     private final List<Duration> commitTimes = new ArrayList<>();
 
     /** With three files a commit, the debt comes faster than the two workers can pay it. */
     @ParameterizedTest
     @CsvSource({"1, 1", "4, 3"})
-    void theBuildEndsAndNoCommitWaitsASecond(long seed, int filesOfACommit) {
+    void theBuildEndsAndNoCommitWaits(long seed, int filesOfACommit) {
         Story.tell(seed, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             story.write(row(0, "first"));
             List<Client> writers = startWriters(story, filesOfACommit);
@@ -50,8 +54,8 @@ class ClosingTest {
             writers.forEach(writer -> writer.process().kill());
 
             assertThat(isReady(story)).isTrue();
-            assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
-            assertThat(story.cluster.world().reached()).contains(RarePath.COMMIT_INDEXED_WHILE_CLOSING);
+            assertThat(Collections.max(commitTimes)).isLessThan(NO_WAIT);
+            assertThat(story.cluster.world().reached()).contains(RarePath.READY_AT_A_CUT);
         });
     }
 
@@ -60,10 +64,11 @@ class ClosingTest {
         Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             story.write(row(0, "first"));
             List<Client> writers = startWriters(story, 1);
-            Hold firstEntries = story.hold(
-                    Story.workerStores(".run").and(call -> call.subject().contains("/uploads/")));
             story.plan(Layout.SORTED, "tag");
-            story.reach(firstEntries);
+            story.await(
+                    "the backfill", () -> story.state().index("tag").backfill().finished());
+            story.reach(story.hold(Story.workerStores(".run")));
+            assertThat(isReady(story)).isFalse();
 
             story.cluster.machines().stream()
                     .filter(machine -> machine.name().startsWith("worker"))
@@ -72,35 +77,23 @@ class ClosingTest {
             story.await("more commits", () -> commitTimes.size() > before + 5 * WRITERS);
             writers.forEach(writer -> writer.process().kill());
 
-            assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeLessThanOrEqualTo(WRITERS);
+            assertThat(Collections.max(commitTimes)).isLessThan(NO_WAIT);
             story.cluster.machines().forEach(Machine::restart);
             story.awaitIndexes();
         });
     }
 
-    @Test
-    void noCommitWaitsASecondHoweverOftenTheClosingFails() {
-        Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+    @ParameterizedTest
+    @ValueSource(strings = {"800", "10000"})
+    void aBuildEndsBesideCommitsThatAreSlowToIndexAndHoldsNone(String oldSetting) {
+        Settings settings = EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", oldSetting));
+        Story.tell(1, SCHEMA, Retention.DEFAULT, settings, story -> {
             buildBesideSlowIndexing(story);
 
-            assertThat(commitTimes).filteredOn(time -> time.toMillis() >= 800).hasSizeGreaterThan(2);
-            assertThat(Collections.max(commitTimes)).isLessThan(Duration.ofSeconds(1));
+            assertThat(isReady(story)).isTrue();
+            assertThat(Collections.max(commitTimes)).isLessThan(NO_WAIT);
             story.awaitIndexes();
         });
-    }
-
-    @Test
-    void aLongerWaitEndsABuildBesideCommitsThatAreSlowToIndex() {
-        Story.tell(
-                1,
-                SCHEMA,
-                Retention.DEFAULT,
-                EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", "10000")),
-                story -> {
-                    buildBesideSlowIndexing(story);
-
-                    assertThat(isReady(story)).isTrue();
-                });
     }
 
     /** Indexing a commit takes longer than the gap to the next, so there is always debt. */

@@ -68,11 +68,11 @@ class StateMachineTest {
         record(commit(new Ledger.Claim("aware", List.of(), List.of()), Map.of(index, Fixtures.shards("own"))));
         record(commit("straggler"));
         assertThat(state.index(index).coverage().debt()).containsExactly(2L);
-        assertFails(new IndexReadied(index), ErrorCode.REFUSED);
+        assertFails(IndexReadied.whole(index), ErrorCode.REFUSED);
         backfill(index);
-        assertFails(new IndexReadied(index), ErrorCode.REFUSED);
+        assertFails(IndexReadied.whole(index), ErrorCode.REFUSED);
         record(new FilesCovered(record(new PinTaken(Pin.Kind.INDEX)), index, run(1, 2)));
-        record(new IndexReadied(index));
+        record(IndexReadied.whole(index));
 
         assertThat(state.index(index).ready()).isTrue();
         assertThat(state.index(index).coverage().runs().values().stream()
@@ -80,6 +80,37 @@ class StateMachineTest {
                 .containsExactlyInAnyOrder(0L, 1L, 2L, Run.DROPPED);
         record(new IndexFailed(index, "too late"));
         assertThat(state.index(index).ready()).isTrue();
+    }
+
+    @Test
+    void theFinalCheckAllowsDebtOnlyAfterItsCut() {
+        record(commit("before"));
+        long index = plan();
+        backfill(index);
+        long first = record(commit("first"));
+        long second = record(commit("second"));
+        assertFails(new IndexReadied(index, first), ErrorCode.REFUSED);
+        record(new FilesCovered(record(new PinTaken(Pin.Kind.INDEX)), index, run(1)));
+        assertFails(new IndexReadied(index, second), ErrorCode.REFUSED);
+        record(new IndexReadied(index, first));
+
+        assertThat(state.index(index).ready()).isTrue();
+        assertThat(state.index(index).coverage().debt()).containsExactly(2L);
+    }
+
+    @Test
+    void theFinalCheckAllowsOnlyALittleDebtAfterItsCut() {
+        record(commit("before"));
+        long index = plan();
+        backfill(index);
+        IndexReadied check = new IndexReadied(index, state.instant());
+        for (int file = 0; file < 1024; file++) {
+            record(commit("straggler-" + file));
+        }
+        assertThat(StateMachine.decide(state, check)).isEqualTo(Verdict.RECORD);
+        record(commit("one too many"));
+
+        assertFails(check, ErrorCode.REFUSED);
     }
 
     @Test
