@@ -19,6 +19,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
@@ -120,7 +121,8 @@ final class Append {
     private static long instantOf(@Nullable Long parent, TableState state) {
         // An expired parent has later snapshots, and so fails as the first instant would.
         return state.snapshots().descendingMap().values().stream()
-                .filter(snapshot -> Objects.equals(snapshot.id(), parent))
+                .filter(snapshot ->
+                        Objects.equals(SnapshotIds.served(state, snapshot).id(), parent))
                 .map(Snapshot::instant)
                 .findFirst()
                 .orElse(0L);

@@ -20,6 +20,7 @@ import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -232,6 +233,7 @@ public final class TableCommitter {
                         state.snapshots().isEmpty()
                                 ? null
                                 : state.snapshots().lastEntry().getValue())
+                .map(stored -> SnapshotIds.served(state, stored))
                 .map(snapshot -> new MetadataJson.Listed(snapshot.id(), null, snapshot.instant(), 0, Map.of(), ""))
                 .toList();
         TableMetadata metadata =
