@@ -275,6 +275,29 @@ paths:
             application/json:
               schema: {type: object, required: [id, instant, schema, indexes]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/durations:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: holdToDurationUnits
+      summary: Check the units of a Parquet file's durations, and record those that the table does not have yet
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [units]
+              properties:
+                units:
+                  type: object
+                  additionalProperties: {type: string, enum: [seconds, milliseconds, microseconds, nanoseconds]}
+      responses:
+        "200":
+          description: The table has these units
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/commit-latency:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -527,6 +550,24 @@ paths:
                 required: [files]
                 properties:
                   files: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls:
+    get:
+      operationId: findRunningCalls
+      summary: Which requests some server still works on
+      description: The header Tidemark-Call lists, with commas, the ids that those requests had in the same header.
+      responses:
+        "200":
+          description: Those that run, and whether a server does not answer or has lately gone
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [running, silent_server]
+                properties:
+                  running: {$ref: "#/components/schemas/Texts"}
+                  silent_server: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/store:
     get:
