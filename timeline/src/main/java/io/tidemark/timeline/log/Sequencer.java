@@ -9,6 +9,7 @@ import io.tidemark.timeline.change.Draft;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.Verdict;
+import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -209,7 +210,7 @@ public final class Sequencer implements AutoCloseable {
     /** Returns false if another server has written to the log, or may have. */
     private boolean commit(List<Request> requests) {
         long startNanos = scheduler.nanoTime();
-        long timeMillis = scheduler.nowMillis();
+        long timeMillis = PassedTime.stampFor(head.state(), scheduler.nowMillis());
         TableState state = head.state();
         List<Change> changes = new ArrayList<>();
         Map<Integer, String> callers = new TreeMap<>();
