@@ -20,6 +20,7 @@ class ReadTest(TableTest):
         s7 = EqualTo("shipment_id", "s7")
 
         table = self.load()
+        [earlier] = [snapshot.snapshot_id for snapshot in table.snapshots() if snapshot.sequence_number == before]
         self.assert_planned(table.scan(EqualTo("shipment_id", "s8")), 0, [])
         self.assert_planned(table.scan(IsNull("postcode")), 1, [{"shipment_id": "s7", "postcode": None}])
         self.assertEqual(len(list(table.scan(In("shipment_id", ["s1", "s6", "s4"])).plan_files())), 2)
@@ -28,16 +29,16 @@ class ReadTest(TableTest):
         for _ in ["from the tail", "after compaction"]:
             table = self.load()
             self.assert_planned(table.scan(s7), 1, [{"shipment_id": "s7", "postcode": None}])
-            self.assert_planned(table.scan(s7, snapshot_id=before), 1, [{"shipment_id": "s7", "postcode": "P2"}])
+            self.assert_planned(table.scan(s7, snapshot_id=earlier), 1, [{"shipment_id": "s7", "postcode": "P2"}])
             static = StaticTable.from_metadata(table.metadata_location, STORAGE)
             for reader in [table, self.load(warehouse="manifests"), static]:
                 self.assertCountEqual(rows_of(reader.scan()), self.own_rows())
-                self.assertCountEqual(rows_of(reader.scan(snapshot_id=before)), self.own_rows(before))
+                self.assertCountEqual(rows_of(reader.scan(snapshot_id=earlier)), self.own_rows(before))
             call("POST", self.path + "/compact")
 
         call("POST", self.path + "/clean", {"retain_seconds": 0})
         with self.assertRaisesRegex(BadRequestError, "expired"):
-            rows_of(table.scan(snapshot_id=before))
+            rows_of(table.scan(snapshot_id=earlier))
         self.assertCountEqual(rows_of(self.load().scan()), self.own_rows())
 
     def test_filters_on_every_type(self) -> None:

@@ -21,11 +21,13 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Scan;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -40,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The scan behind Flink's and Spark's incremental reads gets the right files or an error. A file is known by its row count. */
 class IncrementalReadTest {
     private static final int COMMITS = 130;
-    private static final List<Long> INSTANTS = new ArrayList<>();
+    private static final List<Long> IDS = new ArrayList<>();
 
     @TempDir
     static Path folder;
@@ -48,7 +50,7 @@ class IncrementalReadTest {
     static TestCluster cluster;
 
     @BeforeAll
-    static void start() {
+    static void start() throws IOException {
         cluster = new TestCluster(folder);
         var large = create("large", List.of());
         var writer = large.writer();
@@ -58,7 +60,10 @@ class IncrementalReadTest {
                 .toList();
         large.commit("load", parts).instantOrThrow();
         for (int commit = 1; commit <= COMMITS; commit++) {
-            INSTANTS.add(writer.write("w" + commit, rows(commit)).instantOrThrow());
+            writer.write("w" + commit, rows(commit)).instantOrThrow();
+        }
+        try (RESTCatalog catalog = connect("streams")) {
+            IDS.addAll(idsOfCommits(load(catalog, "large")).subList(1, 1 + COMMITS));
         }
     }
 
@@ -73,7 +78,7 @@ class IncrementalReadTest {
         try (RESTCatalog catalog = connect(warehouse)) {
             Table table = load(catalog, "large");
             assertThat(files(after(table, 122))).isEqualTo(commits(123, COMMITS));
-            assertThat(files(after(table, 40).toSnapshot(INSTANTS.get(49)))).isEqualTo(commits(41, 50));
+            assertThat(files(after(table, 40).toSnapshot(IDS.get(49)))).isEqualTo(commits(41, 50));
         }
     }
 
@@ -125,17 +130,29 @@ class IncrementalReadTest {
     @ValueSource(strings = {"", "manifests"})
     void aReaderOfAKeyedTableFailsWhereItWouldSkipCommits(String warehouse) throws IOException {
         var writer = create("keyed_" + warehouse, List.of("id")).writer();
-        List<Long> instants = IntStream.rangeClosed(1, 3)
-                .mapToObj(commit -> writer.write("w" + commit, rows(commit)).instantOrThrow())
-                .toList();
+        IntStream.rangeClosed(1, 3)
+                .forEach(commit -> writer.write("w" + commit, rows(commit)).instantOrThrow());
         try (RESTCatalog catalog = connect(warehouse)) {
+            List<Long> ids = idsOfCommits(load(catalog, "keyed_" + warehouse));
             IncrementalAppendScan all = load(catalog, "keyed_" + warehouse).newIncrementalAppendScan();
             for (IncrementalAppendScan scan : List.of(
                     all,
-                    all.fromSnapshotExclusive(instants.get(1)),
-                    all.fromSnapshotExclusive(instants.get(0)).toSnapshot(instants.get(1)))) {
+                    all.fromSnapshotExclusive(ids.get(1)),
+                    all.fromSnapshotExclusive(ids.get(0)).toSnapshot(ids.get(1)))) {
                 assertThatThrownBy(() -> files(scan)).hasStackTraceContaining("cannot-pass-an-upsert");
             }
+        }
+    }
+
+    @Test
+    void aReaderThatStartsAtAnUpsertNeverGetsARowThatItSuperseded() throws IOException {
+        create("twice", List.of("id"))
+                .writer()
+                .write("both", List.of(new Object[] {1}, new Object[] {1}))
+                .instantOrThrow();
+        try (RESTCatalog catalog = connect("")) {
+            Table table = load(catalog, "twice");
+            assertThat(files(only(table, table.currentSnapshot().snapshotId()))).doesNotContain(2L);
         }
     }
 
@@ -143,7 +160,7 @@ class IncrementalReadTest {
     void aTimeBeforeTheListedCommitsDoesNotPassForOneBeforeTheFirst() throws IOException {
         try (RESTCatalog usual = connect("");
                 RESTCatalog streams = connect("streams")) {
-            long time = load(streams, "large").snapshot(INSTANTS.get(4)).timestampMillis();
+            long time = load(streams, "large").snapshot(IDS.get(4)).timestampMillis();
             assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(load(usual, "large"), time))
                     .hasMessageContaining("Cannot find snapshot older than");
         }
@@ -153,7 +170,7 @@ class IncrementalReadTest {
     void aReaderThatStartsAtACommitWithNoManifestsFails() throws IOException {
         try (RESTCatalog catalog = connect("writers")) {
             Table table = load(catalog, "large");
-            for (long start : INSTANTS.subList(COMMITS - 2, COMMITS)) {
+            for (long start : IDS.subList(COMMITS - 2, COMMITS)) {
                 assertThatThrownBy(() -> files(table.newIncrementalAppendScan()
                                 .fromSnapshotInclusive(start)
                                 .toSnapshot(start)))
@@ -175,8 +192,7 @@ class IncrementalReadTest {
                 var output = Files.newOutputStream(file)) {
             download.transferTo(output);
         }
-        long registered =
-                own.register("second", List.of(file.toUri().toString())).instantOrThrow();
+        own.register("second", List.of(file.toUri().toString())).instantOrThrow();
         own.writer().write("third", rows(3)).instantOrThrow();
         Files.setLastModifiedTime(file, FileTime.fromMillis(0));
 
@@ -185,7 +201,8 @@ class IncrementalReadTest {
             assertThatThrownBy(() -> files(table.newIncrementalChangelogScan()))
                     .hasStackTraceContaining("changed-or-missing--touched.parquet");
             assertThatThrownBy(() -> files(table.newScan())).hasStackTraceContaining("changed-or-missing");
-            assertThat(files(table.newIncrementalChangelogScan().fromSnapshotExclusive(registered)))
+            assertThat(files(table.newIncrementalChangelogScan()
+                            .fromSnapshotExclusive(idsOfCommits(table).get(1))))
                     .containsExactly(3L);
         }
     }
@@ -258,8 +275,19 @@ class IncrementalReadTest {
         return IntStream.range(0, count).mapToObj(id -> new Object[] {id}).toList();
     }
 
+    private static List<Long> idsOfCommits(Table table) {
+        return StreamSupport.stream(table.snapshots().spliterator(), false)
+                .filter(snapshot -> snapshot.summary().containsKey("added-records"))
+                .map(Snapshot::snapshotId)
+                .toList();
+    }
+
+    private static IncrementalAppendScan only(Table table, long id) {
+        return table.newIncrementalAppendScan().fromSnapshotInclusive(id).toSnapshot(id);
+    }
+
     private static IncrementalAppendScan after(Table table, int commit) {
-        return table.newIncrementalAppendScan().fromSnapshotExclusive(INSTANTS.get(commit - 1));
+        return table.newIncrementalAppendScan().fromSnapshotExclusive(IDS.get(commit - 1));
     }
 
     private static List<Long> commits(int first, int last) {

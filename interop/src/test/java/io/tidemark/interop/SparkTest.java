@@ -85,11 +85,15 @@ class SparkTest {
                 2,
                 List.of(List.of("98")));
 
+        String id = spark.sql("SELECT snapshot_id FROM tidemark.default.`shipments@" + before + "`.refs")
+                .rows()
+                .getFirst()
+                .getFirst();
         for (int round = 0; round < 2; round++) {
             spark.sql("REFRESH TABLE default.shipments");
             assertPlanned(query, 1, List.of(List.of("s7", "NEW", "70")));
             assertPlanned(
-                    "SELECT * FROM default.shipments VERSION AS OF " + before + " WHERE shipment_id = 's7'",
+                    "SELECT * FROM default.shipments VERSION AS OF " + id + " WHERE shipment_id = 's7'",
                     1,
                     List.of(List.of("s7", "P1", "1")));
             for (String catalog : List.of("tidemark", "manifests")) {
@@ -98,7 +102,7 @@ class SparkTest {
                 assertRows("SELECT * FROM " + name, cluster.scan("shipments"));
                 assertRows("SELECT count(*) FROM " + name, List.of(List.of("298")));
                 assertRows(
-                        "SELECT * FROM " + name + " VERSION AS OF " + before,
+                        "SELECT * FROM " + name + " VERSION AS OF " + id,
                         cluster.scan("shipments", Read.latest().at(before)));
                 assertRows(
                         "SELECT * FROM " + catalog + ".default.`shipments@" + before + "`",

@@ -153,7 +153,7 @@ class CopiedStoreTest {
     }
 
     /** As {@code rclone sync}, which passes over files that vanish meanwhile. */
-    private static void sync(Path from, Path to) {
+    static void sync(Path from, Path to) {
         FolderStore source = new FolderStore(from);
         FolderStore target = new FolderStore(to);
         List<String> wanted = source.list("", Integer.MAX_VALUE).stream()

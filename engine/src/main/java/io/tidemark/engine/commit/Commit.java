@@ -11,6 +11,7 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -97,7 +98,8 @@ public record Commit(
                         && term.state().ledger().judge(idAlone).isEmpty())) {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
-            committed = loader.load();
+            committed = loader.load()
+                    .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
             boolean last = copy.leave();
             TableState confirmed = term.confirmedState();

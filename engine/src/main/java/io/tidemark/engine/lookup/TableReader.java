@@ -430,14 +430,14 @@ public final class TableReader {
         Long at = options.at();
         PageToken start = options.after() instanceof String page
                 ? PageToken.parse(page)
-                : PageToken.first(at == null ? state.instant() : at, query, inIndexOrder);
+                : PageToken.first(state, at == null ? state.instant() : at, query, inIndexOrder);
         // Where the order is free, it stays that of the first page.
         boolean reordered = options.order() != ReadOptions.Order.CHEAPEST && inIndexOrder != (start.lastKey() != null);
         if (start.query() != query || reordered || (at != null && at != start.instant())) {
             throw ErrorCode.INVALID.error(
                     "Invalid \"after\": it continues another table, index, condition, order or instant. Repeat the first request with it.");
         }
-        state.checkReadable(start.instant());
+        start.checkReadableIn(state);
         return start;
     }
 

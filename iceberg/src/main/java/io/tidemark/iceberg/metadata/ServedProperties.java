@@ -3,6 +3,7 @@ package io.tidemark.iceberg.metadata;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class ServedProperties {
     public static Map<String, String> of(TableHeader header) {
         Map<String, String> properties = new HashMap<>(header.properties());
         properties.keySet().removeIf(name -> name.startsWith(IcebergSchemas.COMMENT_PREFIX));
+        properties.keySet().removeAll(TableAltered.INTERNAL);
         properties.putAll(fixed(header));
         return properties;
     }
@@ -65,7 +67,9 @@ public final class ServedProperties {
     }
 
     public static void checkRemovable(TableHeader header, String name) {
-        if (fixed(header).containsKey(name) || name.equals(PathColumns.PROPERTY)) {
+        if (fixed(header).containsKey(name)
+                || name.equals(PathColumns.PROPERTY)
+                || TableAltered.INTERNAL.contains(name)) {
             throw ErrorCode.INVALID.error("Cannot remove the table property " + name + ": it is fixed");
         }
     }

@@ -9,12 +9,10 @@ import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A table as an Iceberg client asked for it: {@code name} for the latest snapshot, or {@code name@instant}.
@@ -42,7 +40,7 @@ public record CatalogTable(
     }
 
     public Optional<Snapshot> current() {
-        return newestFirst().findFirst();
+        return snapshots.descendingMap().values().stream().findFirst().map(stored -> SnapshotIds.served(state, stored));
     }
 
     /** Oldest first. */
@@ -52,23 +50,14 @@ public record CatalogTable(
                 .toList();
     }
 
-    private Stream<Snapshot> newestFirst() {
-        return snapshots.descendingMap().values().stream().map(stored -> SnapshotIds.served(state, stored));
-    }
-
-    /** Finds a snapshot by its id, or the one that stands for an instant. Empty before the first. */
+    /** Never by its instant, which may be the id of an earlier table's snapshot. */
     public Optional<Snapshot> find(long id) {
-        if (id > state.instant()) {
-            return Optional.of(state.snapshots().descendingMap().values().stream()
-                    .filter(snapshot -> snapshot.id() == id)
-                    .findFirst()
-                    .orElseThrow(() -> ErrorCode.EXPIRED.error("Cannot find snapshot " + id + " of table '"
-                            + state.name() + "': it has expired or never existed")));
-        }
-        if (!state.snapshots().containsKey(id)) {
-            state.checkReadable(id);
-        }
-        return Optional.ofNullable(state.snapshots().floorEntry(id)).map(Map.Entry::getValue);
+        return Optional.of(state.snapshots().descendingMap().values().stream()
+                .map(stored -> SnapshotIds.served(state, stored))
+                .filter(snapshot -> snapshot.id() == id)
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.EXPIRED.error("Cannot find snapshot " + id + " of table '" + state.name()
+                        + "': it has expired, or it is from before the table was made again or restored")));
     }
 
     /** The last instant with the snapshot's content, and so the last of them to expire. */

@@ -5,11 +5,13 @@ import io.tidemark.iceberg.metadata.MetadataJson.Listed;
 import io.tidemark.iceberg.write.WritersProgress;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Iceberg's incremental readers take the appends of a chain, pass over all else in silence, and take its start for the
  * table's. So wherever they would lose rows it has a barrier: an append whose manifest list does not exist, and whose
  * name says why.
+ *
+ * <p>A range that begins with its only commit passes no barrier. Its reader has seen no earlier row, so the rows that an
+ * upsert wrote are all that it needs, and it gets them because the upsert is called an append.
  */
 final class Lineage {
     private static final String OPERATION = "operation";
+    private static final String BARRIER = "tidemark.barrier";
     private static final String UNLISTED =
             "earlier-commits-are-not-listed--start-later-or-set-the-catalog-option-warehouse-to-streams.avro";
     private static final String NOT_AN_APPEND = "incremental-reads-cannot-pass-an-upsert-or-a-delete.avro";
@@ -29,15 +35,24 @@ final class Lineage {
     /** The parent of a cut chain. Without one, a time before the cut would pass for one before the table's first commit. */
     private static final long UNLISTED_ID = Long.MAX_VALUE;
 
+    /** Tells the id of an overwrite's mark from that of its barrier. */
+    private static final long MARK_BIT = 1L << 61;
+
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
+    private final Predicate<Snapshot> listsDeadRowsAsAdded;
     private final List<Listed> chain = new ArrayList<>();
     private final SnapshotTimes times = new SnapshotTimes();
     private boolean begun;
     private boolean cut;
 
     Lineage(TableState state, MetadataFolder folder, Audience audience) {
+        this(state, folder, audience, _ -> true);
+    }
+
+    Lineage(TableState state, MetadataFolder folder, Audience audience, Predicate<Snapshot> listsDeadRowsAsAdded) {
+        this.listsDeadRowsAsAdded = listsDeadRowsAsAdded;
         this.state = state;
         this.folder = folder;
         this.barriers = audience.history() != Audience.History.NOT_READ;
@@ -57,11 +72,15 @@ final class Lineage {
             addWritersBefore(snapshot, parentMillis);
         }
         if (DataOperations.OVERWRITE.equals(summary.get(OPERATION))) {
+            if (barriers && isUpsert(state, snapshot) && !listsDeadRowsAsAdded.test(snapshot)) {
+                summary.put(OPERATION, DataOperations.APPEND);
+                markLastOverwrite(snapshot, parentMillis);
+            }
             addBarrierBefore(snapshot, parentMillis, NOT_AN_APPEND);
         } else if (afterGap) {
             addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
-        Long parent = chain.isEmpty() && afterGap ? Long.valueOf(snapshot.parentId()) : lastId();
+        Long parent = chain.isEmpty() && afterGap ? Long.valueOf(parentIdOf(snapshot)) : lastId();
         chain.add(new Listed(
                 snapshot.id(),
                 parent,
@@ -76,7 +95,19 @@ final class Lineage {
         return chain;
     }
 
-    /** Whether incremental readers take rows from the snapshot. */
+    /** Whether incremental readers may take rows from the snapshot. */
+    static boolean givesRows(TableState state, Snapshot snapshot) {
+        return isAppend(state, snapshot) || isUpsert(state, snapshot);
+    }
+
+    /** Or a delete by key. Imports with deletes and repairs name their own operation. */
+    private static boolean isUpsert(TableState state, Snapshot snapshot) {
+        return state.schema().keyed()
+                && !snapshot.compaction()
+                && !snapshot.summary().containsKey(OPERATION);
+    }
+
+    /** Whether the snapshot adds rows and does nothing else. */
     static boolean isAppend(TableState state, Snapshot snapshot) {
         return DataOperations.APPEND.equals(summaryOf(state, snapshot).get(OPERATION));
     }
@@ -93,13 +124,25 @@ final class Lineage {
         }
     }
 
+    /** Some readers look for an overwrite between their place and the current snapshot, and then read the whole table. */
+    private void markLastOverwrite(Snapshot upsert, long timeMillis) {
+        if (upsert.instant() == state.snapshots().lastEntry().getValue().lastWrite()) {
+            addUnreadable(
+                    (Long.MAX_VALUE - upsert.id()) ^ MARK_BIT,
+                    upsert.instant() - 1,
+                    timeMillis,
+                    Map.of(OPERATION, DataOperations.OVERWRITE, BARRIER, "true"),
+                    NOT_AN_APPEND);
+        }
+    }
+
     private void addBarrierBefore(Snapshot snapshot, long timeMillis, String reason) {
         if (barriers) {
             addUnreadable(
-                    Long.MAX_VALUE - snapshot.instant(),
+                    Long.MAX_VALUE - snapshot.id(),
                     snapshot.instant() - 1,
                     timeMillis,
-                    Map.of(OPERATION, DataOperations.APPEND, "tidemark.barrier", "true"),
+                    Map.of(OPERATION, DataOperations.APPEND, BARRIER, "true"),
                     reason);
         }
     }
@@ -107,6 +150,13 @@ final class Lineage {
     private void addUnreadable(long id, long instant, long timeMillis, Map<String, String> summary, String reason) {
         Long parent = chain.isEmpty() && cut ? Long.valueOf(UNLISTED_ID) : lastId();
         chain.add(new Listed(id, parent, instant, timeMillis, summary, folder.path(reason), null));
+    }
+
+    private long parentIdOf(Snapshot snapshot) {
+        var parent = state.snapshots().lowerEntry(snapshot.instant());
+        return parent == null
+                ? snapshot.parentId()
+                : SnapshotIds.served(state, parent.getValue()).id();
     }
 
     private @Nullable Long lastId() {

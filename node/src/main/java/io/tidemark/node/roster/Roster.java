@@ -73,12 +73,16 @@ public final class Roster implements Membership {
                 .filter(NodeHeader::serves)
                 .map(NodeHeader::serverUrl)
                 .toList();
-        agreedLevel = clock.since(listeningSinceNanos).compareTo(levelDelay) < 0
-                ? FeatureLevel.FIRST
-                : byHeader.values().stream()
-                        .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
-                        .mapToInt(member -> member.nodeHeader().level())
-                        .reduce(own.level(), Math::min);
+        agreedLevel =
+                clock.since(listeningSinceNanos).compareTo(levelDelay) < 0 ? FeatureLevel.FIRST : lowestLevelHeard();
+    }
+
+    @Override
+    public int lowestLevelHeard() {
+        return byHeader.values().stream()
+                .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
+                .mapToInt(member -> member.nodeHeader().level())
+                .reduce(own.level(), Math::min);
     }
 
     public List<Member> present() {

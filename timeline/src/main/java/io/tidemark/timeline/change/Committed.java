@@ -46,6 +46,19 @@ public record Committed(
         this(claim, parts, firstImport, Map.of(), SnapshotTerms.NONE);
     }
 
+    /** Unless an Iceberg client has chosen one. */
+    public Committed withSnapshotId(long id) {
+        return terms.id() != 0
+                ? this
+                : new Committed(
+                        claim,
+                        parts,
+                        firstImport,
+                        vectors,
+                        new SnapshotTerms(id, terms.summary(), terms.unchangedSince(), terms.writer()),
+                        registers);
+    }
+
     public static boolean neverWritten(TableState state) {
         return state.files().nextId() == 0;
     }

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 
 /** Every node can read this feature level, so later records may use it. A table's level never falls. */
@@ -13,6 +14,9 @@ public record LevelRaised(int level) implements Change {
     @Override
     public void apply(Draft draft) {
         draft.header = draft.header.atLevel(level);
+        if (level >= SnapshotIds.FEATURE_LEVEL) {
+            draft.header = SnapshotIds.derivedFrom(draft.instant, draft.header);
+        }
         draft.note(Event.Kind.UPGRADE, "feature level " + level);
     }
 }

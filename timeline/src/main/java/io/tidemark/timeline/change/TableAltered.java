@@ -1,21 +1,35 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.PassedTime;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** Changes a table's properties, and adds any columns in the same step. */
 public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> set, List<String> removed)
         implements Change {
+    /** Properties that clients neither see nor set. */
+    public static final Set<String> INTERNAL = Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY);
+
     private static final int MAX_PROPERTIES = 1_000;
+
+    /** Keeps all later events after that time. */
+    public static TableAltered passing(long millis) {
+        return new TableAltered(null, Map.of(PassedTime.PROPERTY, Long.toString(millis)), List.of());
+    }
 
     @Override
     public Verdict decide(TableState state) {
-        if (propertiesAfter(state.header()).size() > MAX_PROPERTIES) {
+        if (set.get(PassedTime.PROPERTY) instanceof String millis) {
+            return Verdict.recordIf(!PassedTime.includes(state, Long.parseLong(millis)), state);
+        }
+        if (propertiesAfter(state.header()).minusAll(INTERNAL).size() > MAX_PROPERTIES) {
             throw ErrorCode.INVALID.error("Cannot keep more than " + MAX_PROPERTIES + " properties on a table");
         }
         return columns == null ? Verdict.RECORD : columns.decide(state);

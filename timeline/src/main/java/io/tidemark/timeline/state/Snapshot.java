@@ -5,7 +5,7 @@ import java.util.Map;
 /**
  * An instant at which the table's rows or files changed. It stands for every instant until the next one.
  *
- * @param id what Iceberg clients call it: the instant, unless one of them made the commit and chose an id
+ * @param id the one in its record, or else the instant. Iceberg clients get what {@link SnapshotIds} makes of it.
  * @param parentId 0 for the first
  * @param timeMillis never before its parent's
  * @param lastWrite the latest commit up to here, which is this instant unless it is a compaction

@@ -18,6 +18,11 @@ public interface Membership {
         return FeatureLevel.NEWEST;
     }
 
+    /** The lowest feature level among the nodes heard so far. Unlike {@link #agreedLevel} it waits for no others. */
+    default int lowestLevelHeard() {
+        return readableLevel();
+    }
+
     /** The highest feature level that every node can read. */
     default int agreedLevel() {
         return FeatureLevel.FIRST;

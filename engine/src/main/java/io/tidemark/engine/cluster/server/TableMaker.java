@@ -7,6 +7,7 @@ import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -29,9 +30,7 @@ record TableMaker(Host host, HostedTables tables) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
         long now = host.node().scheduler().nowMillis();
-        TableState empty = log.create(
-                        header.atLevel(host.placement().membership().agreedLevel()), now)
-                .state();
+        TableState empty = log.create(withFeatures(header), now).state();
         host.wakeSchedule()
                 .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
         HostedTable table = tables.hosted(header.id());
@@ -54,6 +53,15 @@ record TableMaker(Host host, HostedTables tables) {
             throw exists(name);
         }
         return table.fresh();
+    }
+
+    /** Ids do not wait for the level: an older server that comes later can fail a reader by them, but not mislead it. */
+    private TableHeader withFeatures(TableHeader header) {
+        Membership membership = host.placement().membership();
+        TableHeader leveled = header.atLevel(membership.agreedLevel());
+        return Math.max(leveled.level(), membership.lowestLevelHeard()) >= SnapshotIds.FEATURE_LEVEL
+                ? SnapshotIds.derivedFrom(0, leveled)
+                : leveled;
     }
 
     private int nextGeneration(String name) {
