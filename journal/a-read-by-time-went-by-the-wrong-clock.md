@@ -18,7 +18,7 @@ Each server remembers the latest time that it has answered for each table, until
 
 **Cost.** A read of a resting table at a time after its last event wakes it. A time after the last event that this server has not yet covered still waits through a takeover, since a put may be in flight.
 
-**What remains.** An answer can change if a later commit is stamped by a clock that is behind the one that vouched: a successor's, one that was set back, or that of a slow sequencer of 0.3.0.
+**What remained** ([fixed since](a-slower-clock-changed-a-read-by-time.md)). An answer can change if a later commit is stamped by a clock that is behind the one that vouched: a successor's, one that was set back, or that of a slow sequencer of 0.3.0.
 Closing that takes a record which moves the timeline's time, and so a feature level.
 
 **Test.** `SkewedTimeTest`.

@@ -41,8 +41,8 @@ public interface FollowCommand extends Command {
     record ExplainLostFile(String location) implements FollowCommand {
         @Override
         public long run(Leadership leader) {
-            if (equals(SequencerClock.QUESTION)) {
-                return SequencerClock.answer(leader.term());
+            if (SequencerClock.isQuestion(location)) {
+                return SequencerClock.answer(leader.term(), location);
             }
             leader.follower().expireIfRemoved(location);
             return leader.term().state().instant();

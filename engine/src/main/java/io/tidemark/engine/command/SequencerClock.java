@@ -1,23 +1,36 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.TableAltered;
 import java.util.OptionalLong;
 
-/** Asks a table's sequencer for its time, once all that it stamped before that time has landed. It records nothing. */
+/** Asks a table's sequencer whether a time has passed. If so, it sees to it that no later event gets that time. */
 public final class SequencerClock {
-    /**
-     * No file has this location. Unlike a command of its own, sequencers of 0.3.0 know it: they too wait for their writes
-     * in flight, but reply with an instant.
-     */
-    public static final Command QUESTION = new FollowCommand.ExplainLostFile("");
+    /** No file's location begins so. */
+    private static final String PREFIX = "has-passed:";
 
     private SequencerClock() {}
 
-    /** Negated, which no instant is. */
-    static long answer(Term term) {
-        long millis = term.scheduler().nowMillis();
-        term.confirmedState();
-        return -millis;
+    /** Unlike a command of its own, sequencers of 0.3.0 know it: they too wait for their writes in flight, but reply with an instant. */
+    public static Command question(long millis) {
+        return new FollowCommand.ExplainLostFile(PREFIX + millis);
+    }
+
+    static boolean isQuestion(String location) {
+        return location.startsWith(PREFIX);
+    }
+
+    /** The sequencer's time, negated, which no instant is. */
+    static long answer(Term term, String question) {
+        long asked = Long.parseLong(question.substring(PREFIX.length()));
+        long now = term.scheduler().nowMillis();
+        // Not the clock's own time, which may be far ahead and then be put right.
+        if (asked < now) {
+            term.record(TableAltered.passing(asked));
+        } else {
+            term.confirmedState();
+        }
+        return -now;
     }
 
     /** Empty if the sequencer is of 0.3.0. */

@@ -6,12 +6,11 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.SequencerClock;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the instant that a time stands for, once no later commit can be stamped with that time. */
@@ -19,16 +18,8 @@ final class TimeTravel {
     /** A client that asks for its own "now" may be this far ahead. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
-    /** What a sequencer has vouched for: nothing after this event gets this time or an earlier one. */
-    private record Passed(String tableId, long lastEvent, long millis) {
-        boolean covers(TableState table, long asked) {
-            return tableId.equals(table.id()) && lastEvent == lastEventOf(table).instant() && asked <= millis;
-        }
-    }
-
     private final Server server;
     private final Scheduler scheduler;
-    private final Map<String, Passed> passedByName = new ConcurrentHashMap<>();
 
     TimeTravel(Server server, Scheduler scheduler) {
         this.server = server;
@@ -43,7 +34,7 @@ final class TimeTravel {
             awaitPast(moment, millis);
             found = server.source(table).instantAt(millis);
         } else {
-            if (!hasPassed(table, millis)) {
+            if (!PassedTime.includes(table, millis)) {
                 table = awaitSequencerPast(name, moment, millis);
             }
             found = table.instantAt(millis);
@@ -66,19 +57,13 @@ final class TimeTravel {
         }
     }
 
-    /** The times of events never go back. */
-    private boolean hasPassed(TableState table, long millis) {
-        return lastEventOf(table).timeMillis() > millis
-                || (passedByName.get(table.name()) instanceof Passed passed && passed.covers(table, millis));
-    }
-
     /** The sequencer stamps each batch by its own clock, and before the put. A resting table is woken to get one. */
     private TableState awaitSequencerPast(String name, Instant moment, long millis) {
         Duration patience = LONGEST_WAIT;
         while (true) {
             TableState asked = server.table(name);
             long ownMillis = scheduler.nowMillis();
-            OptionalLong told = SequencerClock.millisIn(server.execute(asked, SequencerClock.QUESTION));
+            OptionalLong told = SequencerClock.millisIn(server.execute(asked, SequencerClock.question(millis)));
             TableState table = server.table(name);
             if (!table.id().equals(asked.id())) {
                 continue;
@@ -88,11 +73,7 @@ final class TimeTravel {
             // asked.
             Event known = lastEventOf(asked);
             long now = told.orElse(Math.max(ownMillis, known.timeMillis() - known.behindMillis() + 1));
-            if (millis < now || millis < last.timeMillis()) {
-                passedByName.merge(
-                        name,
-                        new Passed(table.id(), last.instant(), millis),
-                        (old, fresh) -> old.covers(table, millis) ? old : fresh);
+            if (millis < now || PassedTime.includes(table, millis)) {
                 return table;
             }
             if (millis - now > patience.toMillis()) {

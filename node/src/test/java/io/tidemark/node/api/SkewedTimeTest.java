@@ -34,16 +34,8 @@ import org.junit.jupiter.api.Test;
 class SkewedTimeTest {
     private final SystemScheduler right = new SystemScheduler();
     private volatile long skewMillis;
-    private final Server server = new Server(
-            new NodeContext(
-                    new Skewed(),
-                    new MemoryStore(),
-                    new ReadCache(right, 0),
-                    (url, message, timeout) -> message,
-                    new SimpleMeterRegistry(),
-                    Settings.DEFAULT),
-            "server",
-            new ImportPolicy(List.of(), List.of()));
+    private final MemoryStore store = new MemoryStore();
+    private Server server = newServer();
     private final TimeTravel travel = new TimeTravel(server, right);
     private final AtomicInteger columns = new AtomicInteger();
 
@@ -100,6 +92,50 @@ class SkewedTimeTest {
         // To ask would now end in an error, by this clock or for lack of a sequencer.
         skewMillis = -600_000;
         assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+    }
+
+    @Test
+    void anAnswerStandsWhenTheClockIsSetBack() {
+        begin(-600_000);
+        long instant = change();
+        skewMillis = 0;
+        Instant moment = Instant.ofEpochMilli(right.nowMillis());
+        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        skewMillis = -60_000;
+        change();
+        change();
+        skewMillis = 0;
+        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+    }
+
+    @Test
+    void anAnswerStandsAfterATakeoverByASlowerClock() {
+        begin(-600_000);
+        long instant = change();
+        skewMillis = 0;
+        Instant moment = Instant.ofEpochMilli(right.nowMillis());
+        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        skewMillis = -60_000;
+        server.handOver();
+        server.close();
+        server = newServer();
+        server.start();
+        change();
+        skewMillis = 0;
+        assertThat(new TimeTravel(server, right).instantAt("t", moment)).isEqualTo(instant);
+    }
+
+    private Server newServer() {
+        return new Server(
+                new NodeContext(
+                        new Skewed(),
+                        store,
+                        new ReadCache(right, 0),
+                        (url, message, timeout) -> message,
+                        new SimpleMeterRegistry(),
+                        Settings.DEFAULT),
+                "server",
+                new ImportPolicy(List.of(), List.of()));
     }
 
     private void begin(long skew) {
