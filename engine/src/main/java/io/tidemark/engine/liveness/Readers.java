@@ -12,7 +12,9 @@ import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.vector.DeleteLogReader;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorReader;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Iterator;
@@ -21,6 +23,7 @@ import java.util.Objects;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
+        ObjectStore store,
         Scheduler scheduler,
         ReadCache cache,
         ParquetFiles parquet,
@@ -29,15 +32,27 @@ public record Readers(
         DeleteLogReader deletes,
         KeySetReader keySets) {
 
+    private static final long AFRESH_CACHE_BYTES = 1 << 20;
+
     public static Readers of(NodeContext context) {
+        return of(context.store(), context.scheduler(), context.cache());
+    }
+
+    private static Readers of(ObjectStore store, Scheduler scheduler, ReadCache cache) {
         return new Readers(
-                context.scheduler(),
-                context.cache(),
-                context.parquet(),
-                new RunReader(context.store(), context.scheduler(), context.cache()),
-                new VectorReader(context.store(), context.cache()),
-                new DeleteLogReader(context.store(), context.scheduler(), context.cache()),
-                new KeySetReader(context.store(), context.cache()));
+                store,
+                scheduler,
+                cache,
+                new ParquetFiles(store, scheduler, cache),
+                new RunReader(store, scheduler, cache),
+                new VectorReader(store, cache),
+                new DeleteLogReader(store, scheduler, cache),
+                new KeySetReader(store, cache));
+    }
+
+    /** Readers that see what the store holds now. Disk caches answer only {@code readParts}, which is not passed on. */
+    public Readers afresh() {
+        return of(new ForwardingStore(store) {}, scheduler, new ReadCache(scheduler, AFRESH_CACHE_BYTES));
     }
 
     public boolean hasVectorsOf(List<DataFile> files) {

@@ -30,7 +30,7 @@ record EntrySurvey(
     Fingerprints take(Readers readers, RunFileList files) {
         Fingerprints found = Fingerprints.of(bundles);
         range.scan(
-                readers,
+                readers.afresh(),
                 index,
                 files.with(shards),
                 true,

@@ -57,7 +57,7 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
             Arrays.stream(check.inDoubt()).forEach(doubted::set);
         }
         Fingerprints ofFile = Fingerprints.of(1);
-        readers.forEachEntry(check.file(), index, (position, bytes, start, end) -> {
+        readers.afresh().forEachEntry(check.file(), index, (position, bytes, start, end) -> {
             ofFile.add(0, 1, Fingerprints.of(KeyHash.of(bytes, start, end), position));
             if (doubted.get(position)) {
                 check.decide(position, KeyDigest.of(bytes, start, end));

@@ -176,10 +176,7 @@ public final class Verifier {
     private long countDuplicates() {
         DuplicateKeys duplicates =
                 new DuplicateKeys(view.readers(), surveys, view.state(), view.instant(), view.liveness(), index);
-        // Every key that was written again is a suspect, which only a small table can afford.
-        long count = duplicates.countAmong(files.stream()
-                .filter(file -> surveys.workers() == null || !file.upserted())
-                .toList());
+        long count = duplicates.countAmong(files);
         duplicates.examples().forEach(key -> problems.add("Several live rows have the record key " + key));
         if (count == DuplicateKeys.MAX_COUNTED) {
             problems.add("Counting stopped at " + count + " duplicate record keys");

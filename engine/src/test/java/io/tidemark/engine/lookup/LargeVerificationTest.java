@@ -1,8 +1,12 @@
 package io.tidemark.engine.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.verify.Verification;
+import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.state.Pin;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -100,16 +104,36 @@ class LargeVerificationTest {
     }
 
     @Test
-    void keysThatWereWrittenAgainAreNoSuspects() {
-        List<List<Object[]>> files = files(1, 50, row -> "id" + row);
-        table.firstImport(files, files::get);
-        table.upsert(files.getFirst().toArray(Object[][]::new));
+    void aDuplicateAmongUpsertedRowsIsCounted() {
+        table.upsert(new Object[] {"twice", "old", 1L}, new Object[] {"replaced", "old", 1L});
+        table.upsert(new Object[] {"replaced", "new", 2L});
         table.settle();
+        assertThat(table.reader.verify("by_id", null).duplicateKeys()).isZero();
 
-        table.reader.verify("by_postcode", null);
-        int ofComparing = table.surveysOnWorkers.getAndSet(0);
-        assertThat(table.reader.verify("by_id", null).rows()).isEqualTo(50);
-        assertThat(table.surveysOnWorkers).hasValueLessThanOrEqualTo(ofComparing + 2);
+        table.upsert(new Object[] {"twice", "new", 2L});
+        long pin = table.apply(new PinTaken(Pin.Kind.LOG));
+        table.apply(new DeletesLogged(pin, pin, List.of(), List.of()));
+
+        assertThat(table.reader.verify("by_id", null).duplicateKeys()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"by_id", "by_postcode"})
+    void aCacheDoesNotStandInForALostRun(String index) {
+        table.hasWorkers = false;
+        table.upsert(new Object[] {"a", "code", 1L});
+        TableReader warm = new TableReader(table.contextWithCache(16 << 20), table);
+        assertThat(warm.verify(index, null).exact()).isTrue();
+        List<String> shards = table.fresh().indexes().values().stream()
+                .filter(candidate -> candidate.name().equals(index))
+                .flatMap(found -> found.coverage().runs().values().stream())
+                .flatMap(stored -> stored.run().shards().stream())
+                .map(shard -> shard.slice().location())
+                .toList();
+
+        table.store.delete(shards);
+
+        assertThatThrownBy(() -> warm.verify(index, null)).hasMessageContaining(shards.getFirst());
     }
 
     @Test
