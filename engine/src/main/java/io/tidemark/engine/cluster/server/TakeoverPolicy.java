@@ -12,6 +12,8 @@ import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,11 @@ final class TakeoverPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverPolicy.class);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
     private static final Duration SILENCE = Duration.ofMillis(1250);
-    /** A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(8);
+    /**
+     * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
+     * silence is borne for longer, which leaves time for a last ping and the fence within the promised 8 s.
+     */
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(7);
     /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
     private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
     /** By then a server that is able to has taken over. */
@@ -38,7 +43,7 @@ final class TakeoverPolicy {
 
     private static final int FENCE_TRIES = 4;
     private static final int HAND_OVER_TRIES = 3;
-    private static final int MOST_DOUBLINGS = 4;
+    private static final int MOST_DOUBLINGS = 3;
     private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
     private final Host host;
@@ -135,7 +140,8 @@ final class TakeoverPolicy {
             return;
         }
         Head end = timeline.freshAndWhole();
-        Duration patience = SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS));
+        Duration patience = Collections.min(List.of(
+                SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), SILENCE_WHILE_WRITING));
         Duration silence = scheduler.since(heardNanos);
         boolean busy =
                 end.slot() > slotAtLastMiss && scheduler.since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
