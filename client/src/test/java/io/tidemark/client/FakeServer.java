@@ -26,6 +26,8 @@ final class FakeServer implements AutoCloseable {
     /** Each look finds another table under the name. */
     volatile boolean replacesTable;
 
+    volatile HttpHandler runningCalls = error(ErrorCode.NOT_FOUND);
+
     private final AtomicInteger specs = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
@@ -34,6 +36,7 @@ final class FakeServer implements AutoCloseable {
     FakeServer(HttpHandler... steps) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/health", reply(200, "{}"));
+        server.createContext("/v1/calls", exchange -> runningCalls.handle(exchange));
         server.createContext("/v1/tables/t/spec", exchange -> {
             int look = specs.incrementAndGet();
             reply(200, SPEC.formatted(replacesTable ? "table-" + look : "t", look))

@@ -12,6 +12,7 @@ import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -34,6 +35,7 @@ final class Connections {
             .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
             .build();
 
+    private final PoolingHttpClientConnectionManager kept;
     private final CloseableHttpClient client;
     private final Set<Reply> waiting = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watcher =
@@ -47,7 +49,8 @@ final class Connections {
         if (tls != null) {
             pool.setTlsSocketStrategy(new DefaultClientTlsStrategy(tls));
         }
-        this.client = HttpClients.createMinimal(pool.build());
+        this.kept = pool.build();
+        this.client = HttpClients.createMinimal(kept);
         long millis = CHECK_INTERVAL.toMillis();
         var unused = watcher.scheduleWithFixedDelay(
                 () -> waiting.forEach(reply -> reply.checkIfWaitingFor(CHECK_INTERVAL)),
@@ -64,6 +67,10 @@ final class Connections {
 
     ClassicHttpResponse open(HttpUriRequestBase request) throws IOException {
         return client.executeOpen(new HttpHost(request.getScheme(), request.getAuthority()), request, null);
+    }
+
+    void closeIdle() {
+        kept.closeIdle(TimeValue.ZERO_MILLISECONDS);
     }
 
     void watch(Reply reply) {

@@ -57,13 +57,7 @@ final class Endpoint {
 
     private void ask() {
         boolean answered = false;
-        long deadline = System.nanoTime() + PROBE_TIMEOUT.toNanos();
-        Reply.Watch timeout = since -> {
-            if (System.nanoTime() - deadline > 0) {
-                throw new IOException("it took too long");
-            }
-        };
-        try (Reply reply = new Reply(http, new HttpGet(resolve("/health")), timeout)) {
+        try (Reply reply = new Reply(http, new HttpGet(resolve("/health")), Reply.within(PROBE_TIMEOUT))) {
             reply.send();
             reply.transferTo(OutputStream.nullOutputStream());
             answered = true;

@@ -10,6 +10,8 @@ import java.util.Optional;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,15 @@ public final class Reply extends InputStream {
         int run() throws IOException;
     }
 
+    private static final int SEND_STEP_BYTES = 256 << 10;
+
     private final Connections connections;
     private final HttpUriRequestBase request;
     private volatile Watch watch;
     private volatile @Nullable IOException failure;
     private volatile Thread waiter = Thread.currentThread();
     private volatile long waitingSinceNanos;
+    private volatile long progressNanos;
     private @Nullable ClassicHttpResponse head;
     private InputStream body = InputStream.nullInputStream();
     private volatile boolean ended;
@@ -40,6 +45,30 @@ public final class Reply extends InputStream {
         this.connections = connections;
         this.request = request;
         this.watch = watch;
+    }
+
+    static Watch within(Duration limit) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        return since -> {
+            if (System.nanoTime() - deadline > 0) {
+                throw new IOException("it took too long");
+            }
+        };
+    }
+
+    /** A body whose going out counts as progress. */
+    HttpEntity bodyOf(byte[] bytes) {
+        return new EntityTemplate(bytes.length, null, null, out -> {
+            for (int sent = 0; sent < bytes.length; sent += SEND_STEP_BYTES) {
+                out.write(bytes, sent, Math.min(SEND_STEP_BYTES, bytes.length - sent));
+                progressNanos = System.nanoTime();
+            }
+        });
+    }
+
+    /** When the present wait began, or the last piece of the request went out. */
+    long progressNanos() {
+        return progressNanos;
     }
 
     /** Sends the request, waits for the head, and returns its status. */
@@ -121,6 +150,7 @@ public final class Reply extends InputStream {
     private int watched(Wait wait) throws IOException {
         waiter = Thread.currentThread();
         waitingSinceNanos = System.nanoTime();
+        progressNanos = waitingSinceNanos;
         connections.watch(this);
         try {
             if (failure == null) {

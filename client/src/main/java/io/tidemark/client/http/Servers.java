@@ -26,14 +26,14 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each call to one of a cluster's servers, and again to another while the answer is {@code unavailable}.
  *
  * <p>A frozen server accepts connections and never answers, and a time-out cannot tell it from a slow request. So a
- * call that waits probes its server, and moves on once that is silent while another one answers.
+ * call that waits probes its server, and moves on once that is silent while another one answers. It also moves
+ * on once {@link WaitingCalls no server has it}.
  */
 public final class Servers {
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
@@ -53,6 +53,7 @@ public final class Servers {
     private final Duration patience;
     private final RetryPolicy<Object> retries;
     private final Map<String, WritePath> writePaths = new ConcurrentHashMap<>();
+    private final Map<Endpoint, WaitingCalls> waitingCalls = new ConcurrentHashMap<>();
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -128,14 +129,27 @@ public final class Servers {
     private <T> T attempt(Endpoint server, Call call, Reader<T> reader, AtomicBoolean inDoubt) {
         HttpUriRequestBase request = request(server, call);
         long start = System.nanoTime();
-        Reply reply = new Reply(http, request, since -> checkWaiting(server, call, start, since));
+        WaitingCalls.Ticket ticket = waitingAt(server).ticket();
+        request.setHeader(WaitingCalls.HEADER, ticket.id);
+        Reply reply = new Reply(http, request, since -> {});
+        reply.watchWith(since -> {
+            checkWaiting(server, call, start, since);
+            ticket.check(reply.progressNanos(), patience);
+        });
+        if (call.body().length > 0) {
+            request.setHeader("Content-Type", call.bodyType().contentType());
+            request.setEntity(reply.bodyOf(call.body()));
+        }
         try {
             int status = reply.send();
             if (status != OK) {
                 throw errorOf(server, status, reply);
             }
             T result = reader.read(reply);
-            reply.watchWith(since -> checkSilence(server, since, STREAM_SILENCE));
+            reply.watchWith(since -> {
+                checkSilence(server, since, STREAM_SILENCE);
+                ticket.check(since, patience);
+            });
             return result;
         } catch (IOException e) {
             reply.close();
@@ -156,6 +170,11 @@ public final class Servers {
             inDoubt.compareAndSet(false, e instanceof TidemarkException known && known.code() == ErrorCode.UNAVAILABLE);
             throw e;
         }
+    }
+
+    private WaitingCalls waitingAt(Endpoint server) {
+        return waitingCalls.computeIfAbsent(
+                server, unused -> new WaitingCalls(http, () -> request(server, Call.get("/v1/calls"))));
     }
 
     private void checkWaiting(Endpoint server, Call call, long startNanos, long sinceNanos) throws IOException {
@@ -192,10 +211,6 @@ public final class Servers {
         }
         if (token != null) {
             request.setHeader("Authorization", "Bearer " + token);
-        }
-        if (call.body().length > 0) {
-            request.setHeader("Content-Type", call.bodyType().contentType());
-            request.setEntity(new ByteArrayEntity(call.body(), null));
         }
         return request;
     }

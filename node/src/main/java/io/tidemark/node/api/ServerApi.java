@@ -27,7 +27,7 @@ public record ServerApi(
         CommitLatencies latencies = new CommitLatencies(name -> server.knownTables().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst());
-        return Stream.of(
+        List<Route> routes = Stream.of(
                         new TableRoutes(context, server, imports).routes(),
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
                                 .routes(),
@@ -45,5 +45,6 @@ public record ServerApi(
                                 HttpTransport.route(server::handle)))
                 .flatMap(List::stream)
                 .toList();
+        return new RunningCalls(transport, context.scheduler(), roster).among(routes);
     }
 }
