@@ -5,6 +5,5 @@ A tester imported nanoseconds with 0.3.0 and microseconds after the upgrade. The
 - **Cause.** A missing property was taken for a table with no durations, and only imports knew of the property.
 - **Fix.** The oldest file with a value gives the unit. If it cannot, as after a compaction, nothing is recorded. Parquet that is uploaded over HTTP is held to a recorded unit.
 - **Cost.** A table with no recorded unit reads up to 32 more footers, usually one, for a commit of files with durations. A table with one reads an upload's footer twice.
-- **Left.** An upload records no unit, since it may never be committed. So a table that was first filled by `write` can still mix units.
-  `tidemark write` decodes a file itself and is not told the unit, so it escapes the check. We first thought that it uploads the file as it is.
+- **Left.** Uploads and `tidemark write` needed [a second fix](durations-from-write-mixed-units.md).
 - **Tests.** `ImportedValuesTest.aTableWhoseUnitIsUnknownIsNotHeldToALaterOne` and `aColumnOfDurationsKeepsToOneUnit`.

@@ -187,6 +187,29 @@ class ImportedValuesTest {
         assertThat(shell.rows("scan trips")).containsExactly("90000", "90000");
     }
 
+    @Test
+    void writtenDurationsKeepToOneUnit() throws Exception {
+        copy("durations-ms.parquet", "laps/ms");
+        copy("durations-ns.parquet", "laps/ns");
+        for (String table : List.of("written", "uploaded", "together")) {
+            shell.ok("table create " + table + " --from lake/laps/ms.parquet");
+        }
+        shell.ok("write written lake/laps/ms.parquet");
+        shell.ok("import imported lake/laps/ms.parquet");
+        assertThat(upload("uploaded", "laps/ms").body()).contains("\"part\"");
+
+        for (String command : List.of(
+                "write written",
+                "import written",
+                "write imported",
+                "write uploaded",
+                "write together lake/laps/ms.parquet")) {
+            shell.fails(ExitCode.INVALID, command + " lake/laps/ns.parquet", "'took'", "nanoseconds", "milliseconds");
+        }
+        shell.ok("write written lake/laps/ms.parquet");
+        assertThat(shell.rows("scan written")).containsExactly("90000", "90000");
+    }
+
     /** These were written by pyarrow. Durations are in the column {@code took}, and last 90 seconds. */
     private static void copy(String resource, String name) throws IOException {
         Path file = folder.resolve("lake/" + name + ".parquet");

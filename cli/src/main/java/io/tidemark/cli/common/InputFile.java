@@ -22,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -31,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 public record InputFile(Terminal terminal, String name, MediaType type, CsvOptions csv) {
     public static final String STANDARD_INPUT = "-";
 
-    public Stream<Object[]> rows(List<Column> columns, Scheduler scheduler) {
-        RowInput reader = new RowInput(scheduler);
+    public Stream<Object[]> rows(List<Column> columns, Scheduler scheduler, Consumer<Map<String, String>> onDurations) {
+        RowInput reader = new RowInput(scheduler, onDurations);
         InputStream input = open();
         Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && isRegularFile()
                 ? reader.readParquet(localFiles(), path().toUri().toString(), columns)

@@ -15,6 +15,8 @@ import io.tidemark.store.Stores;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,7 @@ abstract class UploadingCommand extends CommittingCommand {
     private @Nullable Boolean direct;
 
     private long rows;
+    private Consumer<Map<String, String>> onDurations = _ -> {};
 
     /** Returns the parts, in order. */
     abstract List<String> upload(TableWriter writer);
@@ -41,6 +44,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     @Override
     protected final void run(TidemarkClient client, Table table) throws IOException {
+        onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             parts = upload(store == null ? table.writer() : table.writer(store));
@@ -61,7 +65,7 @@ abstract class UploadingCommand extends CommittingCommand {
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
-                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler)) {
+                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, onDurations)) {
                     parts.addAll(uploadRows(writer, kind, read));
                 }
             }

@@ -1,17 +1,18 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.parquet.FileOutline;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A duration is the number that its file stores, so a column keeps to one unit. A table property remembers which. */
 public final class DurationUnits {
     public static final String PREFIX = "tidemark.duration-unit.";
+
+    private static final List<String> UNITS = List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
 
     private final Map<String, String> properties;
     private final Function<String, Earlier> earlier;
@@ -39,17 +40,12 @@ public final class DurationUnits {
         return properties.keySet().stream().anyMatch(name -> name.startsWith(PREFIX));
     }
 
-    /** Holds an upload to the recorded units. It records none, since it may never be committed. */
-    public static void checkUpload(Map<String, String> properties, Supplier<FileOutline> file) {
-        if (anyIn(properties)) {
-            new DurationUnits(properties, _ -> Earlier.UNKNOWN)
-                    .add("the Parquet file", file.get().durationUnits());
-        }
-    }
-
     /** Throws {@code invalid} if the table or an earlier file has another unit. */
     public void add(String location, Map<String, String> unitsByField) {
         unitsByField.forEach((field, unit) -> {
+            if (!UNITS.contains(unit)) {
+                throw ErrorCode.INVALID.error("Invalid unit '" + unit + "': use " + String.join(", ", UNITS));
+            }
             String known = units.computeIfAbsent(field, _ -> settle(field, unit));
             if (!unit.equals(known)) {
                 throw ErrorCode.INVALID.error("Cannot use " + location + ": its durations in '" + field + "' count "

@@ -9,7 +9,6 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -20,6 +19,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,16 @@ public final class RowInput {
     private static final long FOOTER_CACHE_BYTES = 16 << 20;
 
     private final Scheduler scheduler;
+    private final Consumer<Map<String, String>> onDurations;
 
     public RowInput(Scheduler scheduler) {
+        this(scheduler, units -> {});
+    }
+
+    /** @param onDurations gets the units of a Parquet file that has durations before any row is read, and may refuse it */
+    public RowInput(Scheduler scheduler, Consumer<Map<String, String>> onDurations) {
         this.scheduler = scheduler;
+        this.onDurations = onDurations;
     }
 
     public Iterator<Object[]> read(MediaType type, InputStream input, List<Column> columns) {
@@ -70,17 +78,17 @@ public final class RowInput {
         Iterator<Object[]> rows = blamingInput(() -> files.open(
                         files.inspectTrustingText(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
                 .rows(columns, memory));
+        Map<String, String> units =
+                blamingInput(() -> files.outlineOf(location)).durationUnits();
+        if (!units.isEmpty()) {
+            onDurations.accept(units);
+        }
         return new Lookahead<>() {
             @Override
             protected Object @Nullable [] read() {
                 return blamingInput(rows::hasNext) ? blamingInput(rows::next) : null;
             }
         };
-    }
-
-    public FileOutline outlineOf(ObjectStore store, String location) {
-        return blamingInput(() ->
-                new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES)).outlineOf(location));
     }
 
     /** The location is left out of errors, since it is often that of a scratch copy. */

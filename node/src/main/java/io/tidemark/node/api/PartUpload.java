@@ -3,7 +3,6 @@ package io.tidemark.node.api;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
@@ -17,6 +16,7 @@ import io.tidemark.node.http.Pool;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
@@ -37,20 +37,19 @@ final class PartUpload implements Allowance {
     }
 
     /** Returns the token. */
-    String write(NodeContext node, Spool spool, TableSpec table, Map<String, String> properties, PartKind kind) {
+    String write(
+            NodeContext node, Spool spool, TableSpec table, Consumer<Map<String, String>> onDurations, PartKind kind) {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
-        RowInput input = new RowInput(node.scheduler());
+        RowInput input = new RowInput(node.scheduler(), onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()));
         if (format == MediaType.PARQUET) {
-            return spool.hold(exchange.body(), (store, location) -> {
-                Iterator<Object[]> rows = input.readParquet(store, location, columns, this);
-                DurationUnits.checkUpload(properties, () -> input.outlineOf(store, location));
-                return write.apply(rows);
-            });
+            return spool.hold(
+                    exchange.body(),
+                    (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
         }
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
     }

@@ -1,8 +1,10 @@
 package io.tidemark.node.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
@@ -21,8 +23,10 @@ import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Parts and commits. */
@@ -34,12 +38,16 @@ record WriteRoutes(
     /** A slow import would make the p99 before a build look worse than it was, and so flatter the build. */
     private static final int FILES_OF_AN_IMPORT = 16;
 
+    private static final Duration LONGEST_WAIT_FOR_UNITS = Duration.ofSeconds(5);
+
     List<Route> routes() {
         return List.of(
                 Route.json("GET", Paths.TABLE + "/spec", Lane.COMMIT, exchange -> PLAIN.valueToTree(spec(exchange)))
                         .withQuery("known"),
                 Route.json("POST", Paths.TABLE + "/parts", Lane.UPLOAD, exchange -> Map.of("part", upload(exchange)))
                         .withQuery("kind")
+                        .needing(Access.WRITE),
+                Route.json("POST", Paths.TABLE + "/durations", Lane.CONTROL, this::durations)
                         .needing(Access.WRITE),
                 Route.json("POST", Paths.TABLE + "/commits", Lane.COMMIT, this::commit)
                         .needing(Access.WRITE));
@@ -63,8 +71,36 @@ record WriteRoutes(
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        return new PartUpload(exchange)
-                .write(context, spool, table, state.header().properties(), kind);
+        return new PartUpload(exchange).write(context, spool, table, units -> holdToUnits(exchange, units), kind);
+    }
+
+    private Object durations(Exchange exchange) {
+        Map<String, String> units = new TreeMap<>();
+        exchange.fields("units")
+                .value("units")
+                .filter(JsonNode::isObject)
+                .orElseThrow(() -> ErrorCode.INVALID.error("Invalid 'units': give an object with each field's unit"))
+                .forEachEntry((field, unit) -> units.put(field, unit.asText()));
+        Following.refuseWrite(Target.of(server, exchange).table());
+        holdToUnits(exchange, units);
+        return Map.of();
+    }
+
+    /** A table that has no sequencer yet refuses the first tries, and the sender would have to upload again. */
+    private void holdToUnits(Exchange exchange, Map<String, String> units) {
+        long startNanos = context.scheduler().nanoTime();
+        while (true) {
+            try {
+                partitions.holdToUnits(Target.of(server, exchange).table(), units);
+                return;
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE
+                        || context.scheduler().since(startNanos).compareTo(LONGEST_WAIT_FOR_UNITS) > 0) {
+                    throw e;
+                }
+                context.scheduler().sleep(Duration.ofMillis(50));
+            }
+        }
     }
 
     private Object commit(Exchange exchange) {
