@@ -30,4 +30,4 @@ append through Iceberg, and their receipts stay. If all 200 writers of the stand
 | Forget a file that cleanup has deleted | Safe only if a commit that looked at the file earlier can no longer arrive, which needs a basis in Iceberg's commits. It does nothing for files outside the store. |
 | Move old receipts to sorted objects on the store | Bounded and exact. But every such commit reads from each of them, a lost one stops those writers, and cleanup must tell an expired file from an uncommitted one in another way. |
 
-The last is the one to build. None is built, since the others trade memory for a wrong answer or fix only half.
+The last [was built later](receipts-grew-for-good.md), since the others trade memory for a wrong answer or fix only half.

@@ -8,6 +8,7 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -40,12 +41,15 @@ public final class Garbage {
         Stream<Slice> deletes = state.tail().log().shards().stream().map(DeleteLogShard::slice);
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(Garbage::shards).map(Shard::slice);
+        Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
         return Stream.concat(
                 files.stream()
                         .flatMap(file -> Stream.concat(
                                 Stream.of(file.source().location()),
                                 Stream.ofNullable(file.source().storedSums()))),
-                Stream.of(vectors, keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)));
+                Stream.concat(
+                        Stream.of(vectors, keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)),
+                        receipts));
     }
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */

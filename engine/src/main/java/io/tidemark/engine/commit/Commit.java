@@ -6,6 +6,7 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Outcome;
@@ -98,7 +99,10 @@ public record Commit(
                         && term.state().ledger().judge(idAlone).isEmpty())) {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
+            TableState judged = term.state();
+            new TakenFiles(term.node(), judged, term::confirmedState).judge(claim);
             committed = loader.load()
+                    .withFilesJudgedIn(judged)
                     .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
             boolean last = copy.leave();

@@ -8,6 +8,7 @@ import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetSource;
@@ -42,11 +43,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         TableState table = server.table(name);
         // A link that is passed over as taken must not stand for other values than its file gave.
-        List<String> fresh =
-                context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
+        List<String> fresh = new TakenFiles(context, table, () -> server.table(name))
+                .untaken(context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
                         .distinct()
-                        .filter(table.ledger()::canStillCommit)
-                        .toList();
+                        .toList());
         for (String file : fresh) {
             for (PartitionFolder partition :
                     PathValues.below(Locations.asFolder(location), file).partitions()) {

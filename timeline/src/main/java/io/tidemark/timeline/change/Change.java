@@ -27,6 +27,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = DeletesMerged.class, name = "deaths-merged"),
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
+    @JsonSubTypes.Type(value = ReceiptsArchived.class, name = "receipts-archived"),
     @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),
     @JsonSubTypes.Type(value = FilesSummed.class, name = "files-summed"),
     @JsonSubTypes.Type(value = FilesWithdrawn.class, name = "files-withdrawn"),

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.timeline.state.DataFile;
@@ -8,6 +9,7 @@ import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
@@ -22,6 +24,7 @@ import java.util.OptionalLong;
  * @param firstImport the files go into a keyed table that was never written, so they carry no keys
  * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
  * @param registers its files from outside the store are a writer's, and not an import
+ * @param filesJudgedAt an instant at which neither the state nor its archive had a receipt of one of its files
  */
 public record Committed(
         Ledger.Claim claim,
@@ -29,7 +32,8 @@ public record Committed(
         boolean firstImport,
         Map<Integer, VectorRef> vectors,
         SnapshotTerms terms,
-        boolean registers)
+        boolean registers,
+        @Since(ReceiptRun.FEATURE_LEVEL) long filesJudgedAt)
         implements Change {
     private static final int MOST_PARTS_OF_A_SMALL_COMMIT = 1000;
 
@@ -40,6 +44,16 @@ public record Committed(
             Map<Integer, VectorRef> vectors,
             SnapshotTerms terms) {
         this(claim, parts, firstImport, vectors, terms, false);
+    }
+
+    public Committed(
+            Ledger.Claim claim,
+            List<Part> parts,
+            boolean firstImport,
+            Map<Integer, VectorRef> vectors,
+            SnapshotTerms terms,
+            boolean registers) {
+        this(claim, parts, firstImport, vectors, terms, registers, 0);
     }
 
     public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport) {
@@ -56,7 +70,14 @@ public record Committed(
                         firstImport,
                         vectors,
                         new SnapshotTerms(id, terms.summary(), terms.unchangedSince(), terms.writer()),
-                        registers);
+                        registers,
+                        filesJudgedAt);
+    }
+
+    public Committed withFilesJudgedIn(TableState state) {
+        return claim.files().isEmpty() || state.header().level() < ReceiptRun.FEATURE_LEVEL
+                ? this
+                : new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant());
     }
 
     public static boolean neverWritten(TableState state) {
@@ -73,6 +94,10 @@ public record Committed(
         OptionalLong first = state.ledger().judge(claim);
         if (first.isPresent()) {
             return new Verdict.AlreadyDone(first.getAsLong());
+        }
+        if (!claim.files().isEmpty()
+                && state.ledger().runs().stream().anyMatch(run -> run.before() > filesJudgedAt + 1)) {
+            throw ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.");
         }
         if (firstImport && !neverWritten(state)) {
             throw ErrorCode.UNAVAILABLE.error("Another commit came before this first import. Repeat the request.");

@@ -1,28 +1,42 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.UploadName;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
  * What has been committed, so that nothing commits twice.
  *
  * @param recent request ids and uploads, remembered from {@code voidBefore} on
- * @param takenIn files taken in place or voided, remembered for good because their age says nothing
+ * @param takenIn files taken in place or voided, remembered for good because their age says nothing. Old ones move to the archive.
  * @param voidBefore uploads with an earlier basis can no longer be committed
  * @param marks a few instants with their times, from which cleanup picks the next {@code voidBefore}
  * @param writers none if absent
+ * @param archive receipts on the store, of which no method here knows. A commit must ask for them before the lock.
  */
-public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks, Writers writers) {
+public record Ledger(
+        Receipts recent,
+        Receipts takenIn,
+        long voidBefore,
+        TreePMap<Long, Long> marks,
+        Writers writers,
+        @Since(ReceiptRun.FEATURE_LEVEL) @Nullable List<ReceiptRun> archive) {
     static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty(), Writers.NONE);
 
     public Ledger {
         writers = Objects.requireNonNullElse(writers, Writers.NONE);
+    }
+
+    public Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks, Writers writers) {
+        this(recent, takenIn, voidBefore, marks, writers, null);
     }
 
     /** What a commit uses up. */
@@ -85,7 +99,7 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
         for (String file : files) {
             used = canStillCommit(file) ? used.plus(file, instant, 0) : used;
         }
-        return new Ledger(recent, used, voidBefore, marks, writers);
+        return new Ledger(recent, used, voidBefore, marks, writers, archive);
     }
 
     public Ledger plus(Claim claim, long instant) {
@@ -94,16 +108,31 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
             names = names.plus("upload " + upload, instant, voidBefore);
         }
         Receipts files = takenIn.plusAll(HashedNames.of(claim.files()), instant, 0);
-        return new Ledger(names, files, voidBefore, marks, writers);
+        return new Ledger(names, files, voidBefore, marks, writers, archive);
+    }
+
+    public List<ReceiptRun> runs() {
+        return Objects.requireNonNullElse(archive, List.of());
+    }
+
+    /** The receipts of files whose instants no longer matter, since their requests are forgotten. */
+    public List<ReceiptKey> oldReceipts() {
+        return OldReceipts.before(takenIn, voidBefore);
+    }
+
+    public Ledger archiving(List<ReceiptKey> moved, List<ReceiptRun> replaced, ReceiptRun run) {
+        List<ReceiptRun> runs = Stream.concat(runs().stream().filter(old -> !replaced.contains(old)), Stream.of(run))
+                .toList();
+        return new Ledger(recent, OldReceipts.without(takenIn, moved), voidBefore, marks, writers, runs);
     }
 
     public Ledger withLastOf(String writer, Snapshot snapshot) {
-        return new Ledger(recent, takenIn, voidBefore, marks, writers.plus(writer, snapshot));
+        return new Ledger(recent, takenIn, voidBefore, marks, writers.plus(writer, snapshot), archive);
     }
 
     public Ledger marked(long instant, long timeMillis, long spacingMillis) {
         boolean due = marks.isEmpty() || Math.abs(timeMillis - marks.lastEntry().getValue()) >= spacingMillis;
-        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis), writers) : this;
+        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis), writers, archive) : this;
     }
 
     public Optional<Stamp> lastMarkBy(long timeMillis) {
@@ -116,10 +145,10 @@ public record Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMa
     public Ledger voidedBefore(long instant) {
         return instant <= voidBefore
                 ? this
-                : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false), writers);
+                : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false), writers, archive);
     }
 
-    private static TidemarkException tooOld(Claim claim, String what) {
+    public static TidemarkException tooOld(Claim claim, String what) {
         return ErrorCode.EXPIRED.error("Cannot tell whether request '" + claim.requestId() + "' committed: " + what
                 + " is older than the time for which requests are remembered");
     }

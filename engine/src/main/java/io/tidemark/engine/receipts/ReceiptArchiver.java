@@ -1,0 +1,142 @@
+package io.tidemark.engine.receipts;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.ReceiptKey;
+import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the receipts of files that are older than any remembered request from the state to runs on the store.
+ *
+ * @param batch how many move at once. Fewer stay.
+ */
+public record ReceiptArchiver(Term term, int batch) {
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptArchiver.class);
+    private static final int BATCH = 1 << 15;
+    /** About 1 GB, so that a merge holds up a round of cleanup for no more than a minute or so. */
+    private static final long LARGEST_RUN = 1L << 26;
+
+    public ReceiptArchiver(Term term) {
+        this(term, BATCH);
+    }
+
+    /** @param patience how long its records may wait to share a batch */
+    public void archiveIfDue(Duration patience) {
+        TableState state = term.state();
+        if (state.header().level() < ReceiptRun.FEATURE_LEVEL) {
+            return;
+        }
+        List<ReceiptKey> old = state.ledger().oldReceipts();
+        if (old.size() < batch) {
+            return;
+        }
+        String incoming = state.paths().incoming();
+        // Cleanup tells a client's committed file from an uncommitted one by its receipt in the state.
+        Set<ReceiptKey> stillThere = Stream.concat(
+                        term.node().store().list(incoming, Integer.MAX_VALUE).stream()
+                                .map(ObjectInfo::location),
+                        state.files().byId().values().stream()
+                                .map(file -> file.source().location())
+                                .filter(location -> location.startsWith(incoming)))
+                .map(ReceiptKey::of)
+                .collect(Collectors.toSet());
+        List<ReceiptKey> movable =
+                old.stream().filter(key -> !stillThere.contains(key)).toList();
+        for (List<ReceiptKey> keys : Groups.ofSize(movable, batch)) {
+            if (keys.size() == batch) {
+                archive(keys, state.ledger().voidBefore(), patience);
+            }
+        }
+    }
+
+    private void archive(List<ReceiptKey> keys, long before, Duration patience) {
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, patience)) {
+            List<ReceiptRun> replaced =
+                    toMergeWith(keys.size(), job.snapshot().ledger().runs());
+            ReceiptRun run;
+            try {
+                run = write(job, keys, replaced, before);
+            } catch (DamagedObjectException e) {
+                LOG.warn(
+                        "Runs of receipts of table {} stay unmerged. {}",
+                        job.snapshot().name(),
+                        e.getMessage());
+                replaced = withoutDamaged(replaced);
+                run = write(job, keys, replaced, before);
+            }
+            job.await(job.record(new ReceiptsArchived(job.pin(), keys, replaced, run)));
+        }
+    }
+
+    /** Each run stays over twice as large as the next, so a commit has few to look at. */
+    private static List<ReceiptRun> toMergeWith(long count, List<ReceiptRun> runs) {
+        List<ReceiptRun> chosen = new ArrayList<>();
+        for (ReceiptRun run : runs.stream()
+                .sorted(Comparator.comparingLong(ReceiptRun::count))
+                .toList()) {
+            if (run.count() <= 2 * count && count + run.count() <= LARGEST_RUN) {
+                chosen.add(run);
+                count += run.count();
+            }
+        }
+        return chosen;
+    }
+
+    private List<ReceiptRun> withoutDamaged(List<ReceiptRun> runs) {
+        return runs.stream()
+                .filter(run -> {
+                    try {
+                        new RunOfReceipts(term.node(), run).requireWhole();
+                        return true;
+                    } catch (DamagedObjectException damaged) {
+                        return false;
+                    }
+                })
+                .toList();
+    }
+
+    private ReceiptRun write(Job job, List<ReceiptKey> keys, List<ReceiptRun> replaced, long before) {
+        List<Iterator<ReceiptKey>> inputs = new ArrayList<>();
+        inputs.add(keys.stream().sorted(ReceiptKey.ORDER).iterator());
+        replaced.forEach(run -> inputs.add(new RunOfReceipts(term.node(), run).keys()));
+        RunOfReceipts written = RunOfReceipts.write(
+                term.node(),
+                job.output().names(term.node(), "receipts").get(),
+                merged(inputs),
+                replaced.stream().mapToLong(ReceiptRun::before).reduce(before, Math::max));
+        // It is about to become the only copy.
+        written.requireWhole();
+        return written.run();
+    }
+
+    private static Stream<ReceiptKey> merged(List<Iterator<ReceiptKey>> inputs) {
+        PriorityQueue<Map.Entry<ReceiptKey, Iterator<ReceiptKey>>> heads =
+                new PriorityQueue<>(Map.Entry.comparingByKey(ReceiptKey.ORDER));
+        inputs.forEach(input -> heads.add(Map.entry(input.next(), input)));
+        return Stream.generate(heads::poll).takeWhile(Objects::nonNull).map(head -> {
+            if (head.getValue().hasNext()) {
+                heads.add(Map.entry(head.getValue().next(), head.getValue()));
+            }
+            return head.getKey();
+        });
+    }
+}

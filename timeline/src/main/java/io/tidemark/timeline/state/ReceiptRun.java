@@ -1,0 +1,13 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.Since;
+
+/**
+ * An object with the sorted digests of files that can never be committed again.
+ *
+ * @param before all of them were committed or voided before this instant
+ */
+@Since(ReceiptRun.FEATURE_LEVEL)
+public record ReceiptRun(String location, long count, long before) {
+    public static final int FEATURE_LEVEL = 3;
+}
