@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Imported files that their owner touches, rewrites or loses. */
 class RepairTest {
     /** Too large for an import to read whole, so it has no digest at first. */
-    private static final long LARGE = 40_000;
+    private static final long LARGE = 530_000;
 
     @TempDir
     Path folder;

@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
@@ -21,6 +22,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class BuildFailures {
 
     /** By then a worker that was restarting is back. */
     private static final Duration PATIENCE_WITH_THE_UNEXPLAINED = Duration.ofMinutes(1);
+
+    /** By then a change of keys or of policies has spread. */
+    private static final Duration PATIENCE_WITH_A_DENIAL = Duration.ofMinutes(1);
 
     private record Progress(Backfill backfill, Optional<Long> oldestDebt) {}
 
@@ -125,12 +130,7 @@ final class BuildFailures {
 
     /** Reads what the workers did: the indexed columns of one file. */
     private void confirm(ParquetSource file, DamagedObjectException damage) {
-        try {
-            index.entries(term.node().parquet().open(file)).run(_ -> {});
-        } catch (TidemarkException here) {
-            if (here.code() == ErrorCode.UNAVAILABLE) {
-                throw here;
-            }
+        if (isLost(file)) {
             // Cleanup may have taken the file meanwhile.
             if (term.confirmedState()
                     .retainedFiles()
@@ -139,8 +139,34 @@ final class BuildFailures {
             }
             return;
         }
+        stuckAt = null;
         term.lifetime().pause(PATIENCE_WITH_A_REFUSAL);
         throw ErrorCode.UNAVAILABLE.error("The server can read a file that no worker can. " + damage.getMessage());
+    }
+
+    /** Throws a fault that may pass. */
+    private boolean isLost(ParquetSource file) {
+        Runnable read = () -> index.entries(term.node().parquet().open(file)).run(_ -> {});
+        try {
+            read.run();
+            return false;
+        } catch (TidemarkException here) {
+            if (ReadFaults.isDenial(here)) {
+                if (stuckFor(PATIENCE_WITH_A_DENIAL)) {
+                    return true;
+                }
+                throw here;
+            }
+            return here.code() != ErrorCode.UNAVAILABLE
+                    || term.readFaults()
+                            .damageIn(
+                                    term.state(),
+                                    file.location(),
+                                    Set.of(file.location()),
+                                    ReadFaults.Patience.OF_A_LOSS,
+                                    read)
+                            .isPresent();
+        }
     }
 
     private void fail(TidemarkException cause) {

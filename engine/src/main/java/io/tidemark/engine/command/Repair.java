@@ -1,6 +1,7 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.engine.repair.FileRepair;
+import io.tidemark.engine.repair.GiveUp;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
         FileRepair repair = new FileRepair(leader.term());
         try {
             if (!giveUp.isEmpty()) {
-                repair.giveUp(giveUp);
+                new GiveUp(leader.term()).of(giveUp);
             }
             if (!trust && leader.term().state().following() != null) {
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));

@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Signal;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Output;
@@ -36,6 +37,7 @@ public final class Job implements AutoCloseable {
     private final Set<CompletableFuture<?>> tasks = new LinkedHashSet<>();
     private final CompletableFuture<Void> failed = new CompletableFuture<>();
     private final Signal.Watch pinWatch;
+    private boolean recordsRefused;
 
     private Job(Term term, long pin, TableState snapshot, Duration patience) {
         this.term = term;
@@ -55,7 +57,12 @@ public final class Job implements AutoCloseable {
     }
 
     public static Job backfilling(Term term, long indexId) {
-        return new Job(term, indexId, term.state(), Term.PATIENCE);
+        Job job = new Job(term, indexId, term.state(), Term.PATIENCE);
+        if (!term.backfills().admit(job)) {
+            job.close();
+            throw halted();
+        }
+        return job;
     }
 
     public static Job merging(Term term, long mergeId) {
@@ -97,14 +104,44 @@ public final class Job implements AutoCloseable {
             }
             return done.get(task.resultType());
         });
-        CompletableFuture<R> explained = term.lostFiles().explained(outcome, term.scheduler());
+        CompletableFuture<R> explained = term.lostFiles().explained(withDamageNamed(outcome), term.scheduler());
         explained.whenComplete((_, _) -> result.cancel(false));
         return explained;
     }
 
+    /** An object that its store keeps failing to give counts as damaged, so that the job need not fail on it for ever. */
+    private <R> CompletableFuture<R> withDamageNamed(CompletableFuture<R> outcome) {
+        return outcome.exceptionallyCompose(failure ->
+                failure.getCause() instanceof TidemarkException error && ReadFaults.isOne(error)
+                        ? term.scheduler().<R>fork(() -> {
+                            throw term.readFaults().explained(error, term.state());
+                        })
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** Queues a record behind this job's earlier ones. A refusal fails the job. */
     public CompletableFuture<Outcome> record(Change change) {
-        return vital(term.sequencer().submit(change, patience));
+        return vital(submit(change));
+    }
+
+    private synchronized CompletableFuture<Outcome> submit(Change change) {
+        return recordsRefused
+                ? CompletableFuture.failedFuture(halted())
+                : term.sequencer().submit(change, patience);
+    }
+
+    /** Tasks that have just ended may still bring records after a job has closed. */
+    private synchronized void refuseRecords() {
+        recordsRefused = true;
+    }
+
+    void interrupt() {
+        failed.completeExceptionally(halted());
+        term.changes().raise();
+    }
+
+    private static TidemarkException halted() {
+        return ErrorCode.REFUSED.error("The build is halted for erasure");
     }
 
     /** Makes the future's failure the job's, at once and not only when somebody awaits it. */
@@ -157,6 +194,12 @@ public final class Job implements AutoCloseable {
             left = List.copyOf(tasks);
         }
         left.forEach(task -> task.cancel(false));
+        if (snapshot.indexes().containsKey(pin)) {
+            refuseRecords();
+        }
+        if (term.backfills().remove(this)) {
+            term.changes().raise();
+        }
         if (snapshot.pins().containsKey(pin)) {
             term.sequencer().submit(new PinEnded(pin), Term.PATIENCE);
         }

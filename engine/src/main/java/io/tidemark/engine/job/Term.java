@@ -16,12 +16,19 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** One server's term as a table's sequencer: what its jobs work with. */
-public record Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, LostFiles lostFiles) {
+public record Term(
+        NodeContext node,
+        Sequencer sequencer,
+        TaskBoard board,
+        Lifetime lifetime,
+        LostFiles lostFiles,
+        Backfills backfills,
+        ReadFaults readFaults) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
     public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
-        this(node, sequencer, board, lifetime, new LostFiles());
+        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node));
     }
 
     public TableState state() {

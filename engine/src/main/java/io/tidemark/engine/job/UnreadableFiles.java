@@ -7,11 +7,14 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +27,12 @@ public final class UnreadableFiles {
     /** After this many, a whole folder is probably gone, and one look at every file is quicker than a failure for each. */
     private static final int FAILURES_BEFORE_A_SURVEY = 8;
 
-    private record Failure(ParquetSource source, String message, long sinceNanos) {}
+    private static final String ADVICE =
+            "Restore it and run `tidemark repair TABLE`, or give it up with `--give-up FILE`.";
+    private static final String ADVICE_ON_SIZE =
+            "A file that is too large is sound, and `tidemark repair TABLE --give-up FILE` would lose its rows.";
+
+    private record Failure(ParquetSource source, String message, String advice, long sinceNanos) {}
 
     private final Term term;
     private final Map<Long, Failure> byId = new ConcurrentSkipListMap<>();
@@ -35,16 +43,14 @@ public final class UnreadableFiles {
 
     /** Repeats the work until it meets no further unreadable file. Other damage ends it. */
     public void passOver(Runnable work) {
-        byId.values()
-                .removeIf(
-                        failure -> term.scheduler().since(failure.sinceNanos()).compareTo(TIME) > 0);
+        releaseExpired();
         for (int failures = 1; ; failures++) {
             try {
                 work.run();
                 return;
-            } catch (DamagedObjectException damage) {
-                if (!note(damage)) {
-                    throw damage;
+            } catch (TidemarkException failure) {
+                if (!note(failure)) {
+                    throw failure;
                 }
                 if (failures == FAILURES_BEFORE_A_SURVEY) {
                     survey();
@@ -65,14 +71,15 @@ public final class UnreadableFiles {
 
     /** For a request that has done all else. */
     public void requireNone() {
-        List<String> problems = term.state()
+        List<Failure> failures = term.state()
                 .retainedFiles()
                 .filter(this::has)
                 .flatMap(file -> Stream.ofNullable(byId.get(file.id())))
-                .map(Failure::message)
                 .toList();
-        if (!problems.isEmpty()) {
-            throw report(problems, "Restore it and run `tidemark repair TABLE`, or give it up with `--give-up FILE`.");
+        if (!failures.isEmpty()) {
+            throw report(
+                    failures.stream().map(Failure::message).distinct().toList(),
+                    failures.stream().map(Failure::advice).distinct().collect(Collectors.joining(" ")));
         }
     }
 
@@ -84,22 +91,76 @@ public final class UnreadableFiles {
                 + "\nAll else is done. " + advice);
     }
 
-    private boolean note(DamagedObjectException damage) {
-        List<DataFile> harmed = term.confirmedState()
-                .retainedFiles()
-                .filter(file -> file.source().location().equals(damage.location())
-                        || (file.vector() instanceof VectorRef vector
-                                && vector.slice().location().equals(damage.location())))
-                .filter(file -> !has(file))
-                .toList();
-        for (DataFile file : harmed) {
-            String location = file.source().location();
-            add(file, damage.getMessage() + (location.equals(damage.location()) ? "" : " (for " + location + ")"));
+    /** Which of the objects is damaged, or too large for a worker's heap. */
+    public static Optional<String> blamedIn(TidemarkException failure, Stream<String> locations) {
+        if (failure instanceof DamagedObjectException damage) {
+            return locations.filter(damage.location()::equals).findAny();
         }
-        if (!harmed.isEmpty()) {
-            LOG.warn("Upkeep of table {} passes over a file. {}", term.state().name(), damage.getMessage());
+        return failure.code() == ErrorCode.TOO_LARGE ? ReadFaults.namedIn(failure, locations) : Optional.empty();
+    }
+
+    /** To try a file again, settling reads all the keys that it has missed. So a look at the file comes first. */
+    private void releaseExpired() {
+        Map<Long, Failure> expired = new TreeMap<>(byId);
+        expired.values()
+                .removeIf(
+                        failure -> term.scheduler().since(failure.sinceNanos()).compareTo(TIME) <= 0);
+        long now = term.scheduler().nanoTime();
+        // Other jobs go on passing over them meanwhile.
+        expired.replaceAll((id, failure) -> byId.merge(
+                id, new Failure(failure.source(), failure.message(), failure.advice(), now), (_, next) -> next));
+        Set<ParquetSource> unchanged = stillUnreadable(expired.entrySet().stream()
+                .filter(failure -> term.state().retains(failure.getKey()))
+                .map(failure -> failure.getValue().source())
+                .toList());
+        expired.forEach((id, failure) -> {
+            if (!unchanged.contains(failure.source())) {
+                byId.remove(id, failure);
+            }
+        });
+    }
+
+    private Set<ParquetSource> stillUnreadable(List<ParquetSource> sources) {
+        try {
+            return identities().check(sources).stream()
+                    .filter(found -> found.problem() != null
+                            || term.readFaults().stillFails(found.source().location()))
+                    .map(FileIdentity.Status::source)
+                    .collect(Collectors.toSet());
+        } catch (TidemarkException unknown) {
+            return Set.of();
         }
-        return !harmed.isEmpty();
+    }
+
+    private boolean note(TidemarkException failure) {
+        if (failure.code() != ErrorCode.DAMAGED && failure.code() != ErrorCode.TOO_LARGE) {
+            return false;
+        }
+        List<DataFile> untried =
+                term.confirmedState().retainedFiles().filter(file -> !has(file)).toList();
+        String location = blamedIn(failure, untried.stream().flatMap(UnreadableFiles::objectsOf))
+                .orElse(null);
+        if (location == null) {
+            return false;
+        }
+        for (DataFile file : untried) {
+            if (objectsOf(file).anyMatch(location::equals)) {
+                add(file, failure.getMessage(), failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE);
+            }
+        }
+        LOG.warn("Upkeep of table {} passes over a file. {}", term.state().name(), failure.getMessage());
+        return true;
+    }
+
+    private static Stream<String> objectsOf(DataFile file) {
+        return Stream.concat(
+                Stream.of(file.source().location()),
+                Stream.ofNullable(file.vector()).map(vector -> vector.slice().location()));
+    }
+
+    private FileIdentity identities() {
+        return new FileIdentity(
+                term.node().store(), term.scheduler(), term.node().cache());
     }
 
     private void survey() {
@@ -107,17 +168,18 @@ public final class UnreadableFiles {
         // The others are settled from their commits' keys, and not read.
         List<DataFile> files =
                 state.retainedFiles().filter(state.tail()::isPastOwnCommit).toList();
-        List<FileIdentity.Status> found = new FileIdentity(
-                        term.node().store(), term.scheduler(), term.node().cache())
-                .check(files.stream().map(DataFile::source).toList());
+        List<FileIdentity.Status> found =
+                identities().check(files.stream().map(DataFile::source).toList());
         for (int i = 0; i < files.size(); i++) {
             if (found.get(i).problem() instanceof String problem) {
-                add(files.get(i), "Cannot read " + files.get(i).source().location() + ": " + problem);
+                add(files.get(i), "Cannot read " + files.get(i).source().location() + ": " + problem, ADVICE);
             }
         }
     }
 
-    private void add(DataFile file, String message) {
-        byId.put(file.id(), new Failure(file.source(), message, term.scheduler().nanoTime()));
+    private void add(DataFile file, String message, String advice) {
+        byId.put(
+                file.id(),
+                new Failure(file.source(), message, advice, term.scheduler().nanoTime()));
     }
 }

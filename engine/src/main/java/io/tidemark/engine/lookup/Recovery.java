@@ -10,12 +10,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides what it means that an object could not be read: cleanup took it after the reader's state, or it is damage. */
-final class Recovery {
+public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private final TableSource source;
 
-    Recovery(TableSource source) {
+    public Recovery(TableSource source) {
         this.source = source;
     }
 
@@ -42,7 +42,11 @@ final class Recovery {
         return fresh;
     }
 
-    void reportRuns(TableState state, String location) {
+    void noteFailure(TidemarkException failure) {
+        source.noteFailedRead(failure);
+    }
+
+    public void reportRuns(TableState state, String location) {
         for (Harmed run : runsIn(state, location)) {
             try {
                 if (!run.reported()) {

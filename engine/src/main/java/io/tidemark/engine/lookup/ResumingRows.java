@@ -7,6 +7,7 @@ import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadBudget;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Iterator;
@@ -112,6 +113,9 @@ final class ResumingRows extends Lookahead<Row> {
                 }
                 state = recovery.after(damage, state, start.instant());
                 startAgain(room.frugal());
+            } catch (TidemarkException e) {
+                recovery.noteFailure(e);
+                throw e;
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
@@ -41,6 +42,9 @@ public interface TableSource {
 
     /** Asks for the index's entries in this object to be made again. */
     void reportDamagedRun(long indexId, String location);
+
+    /** Is told of a read that failed with no word of damage, which may yet be the fault of one object. */
+    default void noteFailedRead(TidemarkException failure) {}
 
     /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
     default void explainLostFile(String location) {}

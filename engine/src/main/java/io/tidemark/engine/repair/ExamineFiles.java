@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * Reads files whole, to tell whether they are the ones that were committed.
  *
- * @param decoded if not empty, a file counts as the same only if these columns and its vector can be read too
+ * @param decoded if not empty, a file counts as the same only if these columns of its live rows can be read too
  */
 public record ExamineFiles(List<DataFile> files, List<Column> decoded) implements Task<ExamineFiles.Findings> {
     private static final int PARALLEL_FILES = 4;
@@ -41,6 +41,10 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
                         .rowsSkipping(decoded, position -> vector.kills(position, Long.MAX_VALUE))
                         .forEachRemaining(_ -> node.scheduler().giveWay());
             } catch (DamagedObjectException damage) {
+                // The loss of its vector says nothing against the file.
+                if (!damage.location().equals(file.source().location())) {
+                    throw damage;
+                }
                 return new Examination(Examination.Likeness.OTHER, file.source(), damage.problem());
             }
         }

@@ -1,11 +1,14 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.parquet.identity.FileIdentity;
@@ -33,8 +36,33 @@ record Examiner(Term term) {
     /** Returns what it found of the other files. With {@code trusted}, the same size and footer suffice. */
     List<Finding> accept(List<DataFile> files, List<Column> decoded, boolean trusted, Effort effort) {
         return Groups.ofSize(files, FILES_PER_BATCH).stream()
-                .flatMap(batch -> acceptBatch(batch, decoded, trusted, effort).stream())
+                .flatMap(batch -> acceptReadable(batch, decoded, trusted, effort).stream())
                 .toList();
+    }
+
+    /** A file that fails its task, by its store's fault or by its size, does not keep the others from being examined. */
+    private List<Finding> acceptReadable(List<DataFile> batch, List<Column> decoded, boolean trusted, Effort effort) {
+        List<Finding> findings = new ArrayList<>();
+        List<DataFile> left = new ArrayList<>(batch);
+        while (!left.isEmpty()) {
+            try {
+                findings.addAll(acceptBatch(left, decoded, trusted, effort));
+                break;
+            } catch (TidemarkException failure) {
+                TidemarkException e = term.readFaults().explained(failure, term.state());
+                String location = UnreadableFiles.blamedIn(
+                                e, left.stream().map(file -> file.source().location()))
+                        .orElseThrow(() -> e);
+                String problem = e instanceof DamagedObjectException damage ? damage.problem() : e.getMessage();
+                List<DataFile> blamed = left.stream()
+                        .filter(file -> file.source().location().equals(location))
+                        .toList();
+                blamed.forEach(file -> findings.add(
+                        new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem))));
+                left.removeAll(blamed);
+            }
+        }
+        return findings;
     }
 
     private List<Finding> acceptBatch(List<DataFile> batch, List<Column> decoded, boolean trusted, Effort effort) {

@@ -1,56 +1,25 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.parquet.identity.FileIdentity;
-import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a table's record of its data files in line with what the store now holds. */
 public record FileRepair(Term term) {
     private static final String ADVICE =
             "Restore each such file and repair again, or give it up with `--give-up FILE`.";
-
-    /** Removes files that cannot be read, with their rows. It refuses a sound one. */
-    public void giveUp(List<String> names) {
-        TableState state = term.confirmedState();
-        Map<String, List<DataFile>> byUri = state.retainedFiles()
-                .collect(Collectors.groupingBy(file -> uriOf(file.source().location())));
-        List<DataFile> files = new ArrayList<>();
-        for (String name : new LinkedHashSet<>(names)) {
-            List<DataFile> named = byUri.get(uriOf(name));
-            if (named == null) {
-                throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has no file " + name
-                        + ". Name it as the error did, unless it has been given up already.");
-            }
-            files.addAll(named);
-        }
-        Set<Long> unsound =
-                idsOf(new Examiner(term).accept(files, state.schema().columns(), false, Effort.REQUESTED));
-        for (DataFile file : files) {
-            if (!unsound.contains(file.id())) {
-                throw ErrorCode.REFUSED.error("Cannot give up " + file.source().location() + ": it can be read");
-            }
-        }
-        term.record(new FilesWithdrawn(List.copyOf(unsound), Map.of()));
-    }
 
     /**
      * Accepts the files that are proven the same, and indexes afresh those that need no proof. Then it throws if any
@@ -130,15 +99,5 @@ public record FileRepair(Term term) {
 
     private static boolean unproven(Examiner.Finding finding) {
         return finding.examined().likeness() == Examination.Likeness.UNPROVEN;
-    }
-
-    private static Set<Long> idsOf(List<Examiner.Finding> findings) {
-        return findings.stream().map(finding -> finding.file().id()).collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    private String uriOf(String name) {
-        return name.startsWith("/") || Locations.isFileUri(name)
-                ? Locations.pathOf(name).toUri().toString()
-                : term.node().store().uriOf(name);
     }
 }

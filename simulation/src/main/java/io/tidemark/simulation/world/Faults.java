@@ -1,8 +1,10 @@
 package io.tidemark.simulation.world;
 
+import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The faults in force: random ones at some rates, cut links, and pause points. At first there are none. */
@@ -19,7 +21,10 @@ public final class Faults {
 
     private record Link(String from, String to) {}
 
+    private record Refusal(Predicate<Call> calls, Function<Call, TidemarkException> error) {}
+
     private final World world;
+    private final List<Refusal> refusals = new ArrayList<>();
     private final List<Link> cuts = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
     private final List<String> hidden = new ArrayList<>();
@@ -48,6 +53,21 @@ public final class Faults {
         world.after(duration, () -> hidden.remove(location));
     }
 
+    /** For a while, the store answers these calls with an error. */
+    public void refuse(Predicate<Call> calls, Function<Call, TidemarkException> error, Duration duration) {
+        Refusal refusal = new Refusal(calls, error);
+        refusals.add(refusal);
+        world.after(duration, () -> refusals.remove(refusal));
+    }
+
+    void throwIfRefused(Call call) {
+        for (Refusal refusal : refusals) {
+            if (refusal.calls().test(call)) {
+                throw refusal.error().apply(call);
+            }
+        }
+    }
+
     boolean hides(Call call) {
         return call.verb() == Call.Verb.READ && hidden.contains(call.subject());
     }
@@ -62,6 +82,7 @@ public final class Faults {
         rates = Rates.NONE;
         cuts.clear();
         hidden.clear();
+        refusals.clear();
     }
 
     boolean isCut(String from, String to) {

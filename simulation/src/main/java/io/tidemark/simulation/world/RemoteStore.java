@@ -139,6 +139,7 @@ public final class RemoteStore implements ObjectStore {
     private <T> T send(Call call, Supplier<T> operation) {
         return network.send(process, call, TIMEOUT, () -> {
             try {
+                faults.throwIfRefused(call);
                 if (faults.hides(call)) {
                     throw new MissingObjectException(call.subject());
                 }

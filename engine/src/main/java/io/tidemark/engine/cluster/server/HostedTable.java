@@ -59,6 +59,7 @@ final class HostedTable implements TableSource {
     private volatile boolean released;
     private final TableReader reader;
     private final SourceView source;
+    private final FailedReads failedReads;
     private final ReadWorkers readWorkers;
     private final AtomicBoolean started = new AtomicBoolean();
 
@@ -74,6 +75,7 @@ final class HostedTable implements TableSource {
         this.watch = new TableWatch(host, tables, timeline, takeovers, wakeRequest);
         this.closing = new Closing(host, this);
         this.source = new SourceView(this, scheduler);
+        this.failedReads = new FailedReads(host, this);
         this.readWorkers = new BoardReadWorkers(scheduler, host.board(), id);
         this.reader = new TableReader(host.node(), this);
     }
@@ -193,6 +195,11 @@ final class HostedTable implements TableSource {
             LOG.debug("A read goes on without settling: {}", e.getMessage());
             return false;
         }
+    }
+
+    @Override
+    public void noteFailedRead(TidemarkException failure) {
+        failedReads.note(failure);
     }
 
     @Override

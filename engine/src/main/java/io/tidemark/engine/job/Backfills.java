@@ -1,0 +1,46 @@
+package io.tidemark.engine.job;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The open jobs of a term's backfills, so that erasure can stop a build between two attempts. */
+public final class Backfills {
+    private final Set<Job> open = new LinkedHashSet<>();
+    private final Set<Long> halted = new HashSet<>();
+
+    /** Runs a step while no job of the build can record anything. The build then goes on from its durable progress. */
+    public void whileHalted(Term term, long indexId, Runnable step) {
+        term.awaitCondition(() -> halt(indexId));
+        try {
+            jobsOf(indexId).forEach(Job::interrupt);
+            term.awaitCondition(() -> jobsOf(indexId).isEmpty());
+            step.run();
+        } finally {
+            resume(indexId);
+            term.changes().raise();
+        }
+    }
+
+    /** Returns false while the job's build is halted. */
+    synchronized boolean admit(Job job) {
+        return !halted.contains(job.pin()) && open.add(job);
+    }
+
+    synchronized boolean remove(Job job) {
+        return open.remove(job);
+    }
+
+    private synchronized boolean halt(long indexId) {
+        return halted.add(indexId);
+    }
+
+    private synchronized void resume(long indexId) {
+        halted.remove(indexId);
+    }
+
+    private synchronized List<Job> jobsOf(long indexId) {
+        return open.stream().filter(job -> job.pin() == indexId).toList();
+    }
+}

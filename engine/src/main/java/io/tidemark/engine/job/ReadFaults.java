@@ -1,0 +1,268 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.Garbage;
+import io.tidemark.store.Locations;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one object that a store cannot read, as after bit rot, from an outage. Both give the same error. So this server
+ * reads the object itself, and calls it damaged only if it keeps failing while its store serves others.
+ */
+public final class ReadFaults {
+    /** How long an object must keep failing. */
+    public enum Patience {
+        /** For passing over a file, or for making derived data again. A mistake costs only time. */
+        OF_UPKEEP(Duration.ofSeconds(10), Duration.ofSeconds(10)),
+        /** For what cannot be undone. */
+        OF_A_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1));
+
+        private final Duration withAnError;
+        private final Duration withADenial;
+
+        Patience(Duration withAnError, Duration withADenial) {
+            this.withAnError = withAnError;
+            this.withADenial = withADenial;
+        }
+    }
+
+    /** When the table has nothing else in that store, nothing shows that a denial is meant for this object. */
+    private static final Duration PATIENCE_WITH_NO_WITNESS = Duration.ofMinutes(5);
+
+    private static final Duration PAUSE = Duration.ofSeconds(2);
+    private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
+    private static final int LEAST_LOOKS = 3;
+    private static final int WITNESSES = 4;
+    private static final int READ_BYTES = 4 << 20;
+
+    private record Fault(long offset, TidemarkException error, long seenNanos) {}
+
+    private record Inquiry(String location, CompletableFuture<Optional<DamagedObjectException>> verdict) {}
+
+    private final NodeContext node;
+    private final Map<String, Fault> proven = new ConcurrentHashMap<>();
+    private final Map<String, Long> clearedAtNanos = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Inquiry> inquiry = new AtomicReference<>();
+
+    public ReadFaults(NodeContext node) {
+        this.node = node;
+    }
+
+    /** Whether a store has failed to give an object, without saying that it is missing or changed. */
+    public static boolean isOne(@Nullable Throwable failure) {
+        return failure instanceof TidemarkException error
+                && (error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.INVALID || isDenial(error))
+                && error.getMessage().contains("Cannot read ");
+    }
+
+    /** A refused look at an imported object is {@code invalid}. */
+    public static boolean isDenial(TidemarkException error) {
+        return error instanceof DeniedException
+                || error.getCause() instanceof DeniedException
+                || error.code() == ErrorCode.INVALID;
+    }
+
+    /** Only its text can name the object, since nodes of release 0.3.0 take any failure with a location for damage. */
+    public static Optional<String> namedIn(TidemarkException failure, Stream<String> locations) {
+        return locations.filter(failure.getMessage()::contains).max(Comparator.comparingInt(String::length));
+    }
+
+    /** The damage behind a failure, or else the failure itself. */
+    public TidemarkException explained(TidemarkException failure, TableState state) {
+        return isOne(failure) && behind(failure, state).orElse(null) instanceof DamagedObjectException damage
+                ? damage
+                : failure;
+    }
+
+    /** The damage behind a failed read, if any. One object is looked into at a time, so an outage costs few requests. */
+    public Optional<DamagedObjectException> behind(TidemarkException failure, TableState state) {
+        clearedAtNanos.values().removeIf(this::isOld);
+        String location = namedIn(failure, Garbage.namedBy(state)).orElse(null);
+        if (location == null || clearedAtNanos.containsKey(location)) {
+            return Optional.empty();
+        }
+        Inquiry mine = new Inquiry(location, new CompletableFuture<>());
+        Inquiry running = inquiry.compareAndExchange(null, mine);
+        if (running != null) {
+            return running.location().equals(location) ? node.scheduler().await(running.verdict()) : Optional.empty();
+        }
+        Optional<DamagedObjectException> verdict = Optional.empty();
+        try {
+            verdict = lasting(state, location, Set.of(location), Patience.OF_UPKEEP);
+            if (verdict.isEmpty()) {
+                clearedAtNanos.put(location, node.scheduler().nanoTime());
+            }
+            return verdict;
+        } catch (TidemarkException outage) {
+            return Optional.empty();
+        } finally {
+            inquiry.set(null);
+            mine.verdict().complete(verdict);
+        }
+    }
+
+    /**
+     * Runs a read of one object, and returns the damage that it meets. Throws if the fault may pass.
+     *
+     * @param suspects objects that cannot speak for their store
+     */
+    public Optional<DamagedObjectException> damageIn(
+            TableState state, String location, Set<String> suspects, Patience patience, Runnable read) {
+        for (boolean first = true; ; first = false) {
+            try {
+                read.run();
+                return Optional.empty();
+            } catch (TidemarkException e) {
+                if (!isOne(e) && e instanceof DamagedObjectException damage) {
+                    return Optional.of(damage);
+                }
+                if (!isOne(e) || !first) {
+                    throw isOne(e) ? ErrorCode.UNAVAILABLE.error(e.getMessage(), e) : e;
+                }
+                Optional<DamagedObjectException> damage = lasting(state, location, suspects, patience);
+                if (damage.isPresent()) {
+                    return damage;
+                }
+            }
+        }
+    }
+
+    /** Whether an object that was found unreadable still is. That takes one request. */
+    boolean stillFails(String location) {
+        if (proven.containsKey(location) && look(location, offsetOfFault(location)) instanceof Fault fault) {
+            proven.put(location, fault);
+            return true;
+        }
+        proven.remove(location);
+        return false;
+    }
+
+    /** Nothing if the object can be read, or is plainly missing. Throws {@code unavailable} if its store is in trouble. */
+    private Optional<DamagedObjectException> lasting(
+            TableState state, String location, Set<String> suspects, Patience patience) {
+        proven.values().removeIf(fault -> isOld(fault.seenNanos()));
+        boolean known = patience == Patience.OF_UPKEEP && proven.containsKey(location);
+        long startNanos = node.scheduler().nanoTime();
+        Fault fault = look(location, offsetOfFault(location));
+        for (int looks = 1; fault != null; looks++) {
+            Duration needed = timeToProve(fault, location, witnesses(state, location, suspects), patience);
+            if (known
+                    || (looks >= LEAST_LOOKS
+                            && node.scheduler().since(startNanos).compareTo(needed) >= 0)) {
+                proven.put(location, fault);
+                return Optional.of(new DamagedObjectException(
+                        location,
+                        "its store keeps failing to give it. " + fault.error().getMessage(),
+                        fault.error()));
+            }
+            node.scheduler().sleep(PAUSE);
+            fault = look(location, fault.offset());
+        }
+        proven.remove(location);
+        return Optional.empty();
+    }
+
+    private Duration timeToProve(Fault fault, String location, List<String> witnesses, Patience patience) {
+        boolean denied = isDenial(fault.error());
+        // A lake's few files may all be rotten, and upkeep loses nothing by passing over them.
+        boolean needsNoWitness = witnesses.isEmpty() || (patience == Patience.OF_UPKEEP && Locations.isUri(location));
+        if (node.scheduler().map(witnesses, WITNESSES, this::isServed).contains(true)
+                || (needsNoWitness && !denied && answersBeside(location))) {
+            return denied ? patience.withADenial : patience.withAnError;
+        }
+        if (denied && witnesses.isEmpty() && patience == Patience.OF_A_LOSS) {
+            return PATIENCE_WITH_NO_WITNESS;
+        }
+        throw ErrorCode.UNAVAILABLE.error(
+                "The store of " + location + " gives none of the table's other objects either. "
+                        + fault.error().getMessage(),
+                fault.error());
+    }
+
+    private long offsetOfFault(String location) {
+        return proven.get(location) instanceof Fault fault ? fault.offset() : 0;
+    }
+
+    private @Nullable Fault look(String location, long from) {
+        long offset = from;
+        try {
+            long size = node.store().stat(location).map(info -> info.size()).orElse(0L);
+            for (; offset < size; offset += READ_BYTES) {
+                node.store().read(new Slice(location, offset, Math.min(READ_BYTES, size - offset)));
+            }
+            return null;
+        } catch (TidemarkException e) {
+            return e instanceof DamagedObjectException && !isDenial(e)
+                    ? null
+                    : new Fault(offset, e, node.scheduler().nanoTime());
+        }
+    }
+
+    private List<String> witnesses(TableState state, String location, Set<String> suspects) {
+        List<String> others = new ArrayList<>(Garbage.namedBy(state).distinct().toList());
+        Collections.shuffle(others, node.scheduler().random());
+        String home = storeOf(location);
+        return others.stream()
+                .filter(other -> !suspects.contains(other) && storeOf(other).equals(home))
+                .limit(WITNESSES)
+                .toList();
+    }
+
+    /** Any folder of imported files may be a mount of its own. */
+    private String storeOf(String location) {
+        if (Locations.isS3Uri(location)) {
+            return location.substring(0, location.indexOf('/', "s3://".length()));
+        }
+        if (Locations.isUri(location)) {
+            return location.substring(0, location.lastIndexOf('/'));
+        }
+        String uri = node.store().uriOf(location);
+        return uri.endsWith(location) ? uri.substring(0, uri.length() - location.length()) : uri;
+    }
+
+    /** As much is read as of the suspect, since a network in trouble may still carry short replies. */
+    private boolean isServed(String witness) {
+        try {
+            return node.store()
+                    .stat(witness)
+                    .map(info -> node.store().read(new Slice(witness, 0, Math.min(READ_BYTES, info.size()))))
+                    .isPresent();
+        } catch (TidemarkException e) {
+            return false;
+        }
+    }
+
+    /** Whether the store knows the object, and can tell a reader that its neighbour does not exist. */
+    private boolean answersBeside(String location) {
+        try {
+            node.store().stat(location);
+            node.store().read(new Slice(location + ".absent", 0, 1));
+            return true;
+        } catch (TidemarkException e) {
+            return e instanceof MissingObjectException;
+        }
+    }
+
+    private boolean isOld(long nanos) {
+        return node.scheduler().since(nanos).compareTo(REMEMBERED_FOR) > 0;
+    }
+}

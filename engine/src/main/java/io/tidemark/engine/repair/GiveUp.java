@@ -1,0 +1,141 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.ReadFaults;
+import io.tidemark.engine.job.Term;
+import io.tidemark.format.parquet.identity.Examination;
+import io.tidemark.store.Locations;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.change.FilesWithdrawn;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** Takes objects that cannot be read out of a table. That is final, so it takes this server's word and the workers'. */
+public record GiveUp(Term term) {
+    private static final int PARALLEL_FILES = 4;
+
+    /** It refuses all if one of them can be read, or may be again soon. */
+    public void of(List<String> names) {
+        TableState state = term.confirmedState();
+        Set<String> locations = locationsOf(names, state);
+        List<DataFile> files = state.retainedFiles()
+                .filter(file -> locations.contains(file.source().location()))
+                .toList();
+        requireUnreadable(state, files, locations);
+        term.record(new FilesWithdrawn(files.stream().map(DataFile::id).toList(), Map.of()));
+    }
+
+    private Set<String> locationsOf(List<String> names, TableState state) {
+        Map<String, List<String>> byUri =
+                state.retainedFiles().map(file -> file.source().location()).collect(Collectors.groupingBy(this::uriOf));
+        Set<String> locations = new TreeSet<>();
+        for (String name : names) {
+            List<String> named = byUri.get(uriOf(name));
+            if (named == null) {
+                throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has no file " + name
+                        + ". Name it as the error did, unless it has been given up already.");
+            }
+            locations.addAll(named);
+        }
+        return locations;
+    }
+
+    private void requireUnreadable(TableState state, List<DataFile> files, Set<String> suspects) {
+        List<DataFile> forWorkers = term
+                .scheduler()
+                .map(files, PARALLEL_FILES, file -> Optional.of(file).filter(_ -> !isDenied(state, file, suspects)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        Set<Long> unsound = new Examiner(term)
+                .accept(forWorkers, state.schema().columns(), false, Effort.REQUESTED).stream()
+                        .map(finding -> finding.file().id())
+                        .collect(Collectors.toSet());
+        for (DataFile file : forWorkers) {
+            if (!unsound.contains(file.id())) {
+                throw refusal(file.source().location(), "it can be read");
+            }
+        }
+    }
+
+    /** Throws unless this server cannot read the file. */
+    private boolean isDenied(TableState state, DataFile file, Set<String> suspects) {
+        String location = file.source().location();
+        DamagedObjectException damage;
+        try {
+            damage = lastingDamage(state, location, suspects, () -> examine(state, file));
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.TOO_LARGE) {
+                return false;
+            }
+            throw e;
+        }
+        if (!damage.location().equals(location)) {
+            throw refusal(location, "its bytes are sound. " + damage.getMessage());
+        }
+        return damage.getCause() instanceof TidemarkException fault && ReadFaults.isDenial(fault);
+    }
+
+    private DamagedObjectException lastingDamage(
+            TableState state, String location, Set<String> suspects, Runnable read) {
+        try {
+            return term.readFaults()
+                    .damageIn(state, location, suspects, ReadFaults.Patience.OF_A_LOSS, read)
+                    .orElseThrow(() -> refusal(location, "it can be read"));
+        } catch (TidemarkException e) {
+            throw e.code() == ErrorCode.UNAVAILABLE ? refusal(location, "its trouble may pass. " + e.getMessage()) : e;
+        }
+    }
+
+    private void examine(TableState state, DataFile file) {
+        Examination examined = new ExamineFiles(List.of(file), state.schema().columns())
+                .run(takingNoDenialForDamage())
+                .byFile()
+                .getFirst();
+        if (examined.likeness() != Examination.Likeness.SAME) {
+            throw new DamagedObjectException(file.source().location(), examined.problem());
+        }
+    }
+
+    private NodeContext takingNoDenialForDamage() {
+        return term.node()
+                .with(term.scheduler(), new ForwardingStore(term.node().store()) {
+                    @Override
+                    protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                        return unlessDenied(request);
+                    }
+                });
+    }
+
+    private static <T> T unlessDenied(Supplier<T> request) {
+        try {
+            return request.get();
+        } catch (DamagedObjectException damage) {
+            throw damage.getCause() instanceof DeniedException denial ? denial : damage;
+        }
+    }
+
+    private static TidemarkException refusal(String location, String reason) {
+        return ErrorCode.REFUSED.error("Cannot give up " + location + ": " + reason);
+    }
+
+    private String uriOf(String name) {
+        return name.startsWith("/") || Locations.isFileUri(name)
+                ? Locations.pathOf(name).toUri().toString()
+                : term.node().store().uriOf(name);
+    }
+}

@@ -1,0 +1,260 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.cluster.Oddity;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.timeline.state.Retention;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** The store fails on some objects with the same errors as in an outage. */
+class UnreadableObjectTest {
+    private static final Duration FOR_GOOD = Duration.ofDays(1);
+    private static final Settings SETTINGS =
+            Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000"));
+
+    @Test
+    void upkeepPassesOverARottenFileWhichCanBeGivenUp() {
+        withImports(story -> {
+            String rotten = firstFile(story);
+            breakReads(story, rotten::equals, FOR_GOOD);
+            story.write(row(1, "again"));
+            story.write(row(3, "new"));
+
+            assertThatThrownBy(() -> insist(story, story::compact)).hasMessageContainingAll(rotten, "--give-up");
+            assertThat(story.state().tail().unsettledBy(Long.MAX_VALUE)).isFalse();
+
+            story.cluster.oracle().allowRetention(0);
+            story.meanwhile(client -> client.execute(giveUp(rotten)));
+            story.await("the give-up", () -> !story.state().retains(0));
+            story.compact();
+            assertThat(story.state().tail().commits()).isEmpty();
+        });
+    }
+
+    @Test
+    void upkeepPassesOverAFileThatIsTooLargeForTheHeap() {
+        withImports(story -> {
+            String large = firstFile(story);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            reads(large::equals),
+                            _ -> ErrorCode.TOO_LARGE.error("Cannot hold the decoded pages of " + large + ": no room"),
+                            FOR_GOOD);
+            story.write(row(1, "again"));
+
+            assertThatThrownBy(story::compact).hasMessageContaining(large);
+            assertThat(story.state().tail().unsettledBy(Long.MAX_VALUE)).isFalse();
+        });
+    }
+
+    @Test
+    void aFileThatStaysLostDoesNotHaveItsMissedKeysReadAgainAndAgain() {
+        Settings eager = SETTINGS.with(Map.of("upkeep_millis", "30000"));
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, eager, story -> {
+            importFiles(story, story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(1, "a"))));
+            story.cluster.oracle().sabotage(firstFile(story));
+            long missed = story.write(row(1, "again"));
+            story.await("settling", () -> !story.state().tail().log().behind().isEmpty());
+            story.client.process().sleep(Duration.ofMinutes(2));
+            String keys = story.state()
+                    .tail()
+                    .keysBetween(missed - 1, missed)
+                    .getFirst()
+                    .keys()
+                    .slice()
+                    .location();
+
+            int[] reads = {0};
+            story.hold(Story.workerReads(keys).and(_ -> ++reads[0] < 0));
+            story.client.process().sleep(Duration.ofMinutes(5));
+
+            assertThat(reads[0]).isZero();
+        });
+    }
+
+    @Test
+    void aRottenRunThatOnlyLookupsReadIsRebuilt() {
+        withImports(story -> {
+            story.build(Layout.SORTED, "tag");
+            story.write(row(3, "c"));
+            String run = firstRun(story);
+            breakReads(story, run::equals, FOR_GOOD);
+            restartAll(story);
+
+            story.await(
+                    "a lookup",
+                    () -> Client.succeeds(() -> story.read("tag", Condition.equalTo("a"), ReadOptions.LATEST)));
+
+            story.awaitIndexes();
+            assertThat(firstRun(story)).isNotEqualTo(run);
+            assertThat(story.equalTo("tag", "a")).containsExactly(1);
+        });
+    }
+
+    @Test
+    void anOutageDiscardsNoRun() {
+        withImports(story -> {
+            story.build(Layout.HASH, "id");
+            String run = firstRun(story);
+            story.write(row(1, "again"));
+            restartAll(story);
+            breakReads(story, location -> location.startsWith("tables/"), Duration.ofMinutes(3));
+
+            for (int i = 0; i < 20; i++) {
+                Client.succeeds(() -> story.equalTo("id", 2));
+                story.client.process().sleep(Duration.ofSeconds(10));
+            }
+
+            assertThat(firstRun(story)).isEqualTo(run);
+        });
+    }
+
+    @Test
+    void noFileIsGivenUpInAnOutageOrABriefDenial() {
+        withImports(story -> {
+            String file = firstFile(story);
+            breakReads(story, location -> location.startsWith("s3://lake/"), Duration.ofMinutes(2));
+            assertThatThrownBy(() -> story.client.execute(giveUp(file))).hasMessageContaining("may pass");
+            story.client.process().sleep(Duration.ofMinutes(2));
+
+            deny(story, file, Duration.ofSeconds(40));
+            story.meanwhile(client -> client.execute(giveUp(file)));
+            story.client.process().sleep(Duration.ofMinutes(3));
+
+            assertThat(story.state().retains(0)).isTrue();
+        });
+    }
+
+    @Test
+    void aLoneWorkerCannotHaveASoundFileGivenUp() {
+        withImports(story -> {
+            story.cluster.machines().stream()
+                    .filter(machine -> machine.name().startsWith("worker"))
+                    .forEach(Machine::crash);
+            story.cluster.addWorker(Oddity.STALE_MOUNT, 1);
+            story.client.process().sleep(Duration.ofSeconds(10));
+
+            assertThatThrownBy(() -> story.client.execute(giveUp(firstFile(story))))
+                    .hasMessageContaining("it can be read");
+        });
+    }
+
+    @Test
+    void aBuildOutlastsABriefDenial() {
+        withImports(story -> {
+            deny(story, firstFile(story), Duration.ofSeconds(40));
+
+            story.build(Layout.SORTED, "tag");
+
+            assertThat(story.equalTo("tag", "a")).containsExactly(1);
+        });
+    }
+
+    @Test
+    void aBuildFailsOnAFileThatStaysDeniedOrRotten() {
+        for (boolean denied : List.of(true, false)) {
+            withImports(story -> {
+                String file = firstFile(story);
+                story.cluster.oracle().allowToMiss(file);
+                if (denied) {
+                    deny(story, file, FOR_GOOD);
+                } else {
+                    breakReads(story, file::equals, FOR_GOOD);
+                }
+
+                story.plan(Layout.SORTED, "tag");
+
+                story.await("the failure", () -> !story.state().index("tag").building());
+                assertThat(story.state().index("tag").reason()).contains(file);
+            });
+        }
+    }
+
+    private static void withImports(Consumer<Story> script) {
+        for (long seed : List.of(1L, 2L)) {
+            Story.tell(seed, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
+                importFiles(
+                        story,
+                        story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(1, "a"))),
+                        story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(2, "b"))));
+                script.accept(story);
+            });
+        }
+    }
+
+    private static void importFiles(Story story, Cargo... files) {
+        story.client.commit(story.client.newRequest(List.of(files), false));
+    }
+
+    private static void breakReads(Story story, Predicate<String> locations, Duration duration) {
+        story.cluster
+                .faults()
+                .refuse(
+                        reads(locations),
+                        call -> ErrorCode.UNAVAILABLE.error("Cannot read " + call.subject() + ": the reply broke off"),
+                        duration);
+    }
+
+    private static void deny(Story story, String file, Duration duration) {
+        TidemarkException denial = new DeniedException("Cannot read " + file + ": Access Denied", new IOException());
+        story.cluster
+                .faults()
+                .refuse(
+                        reads(file::equals),
+                        _ -> new DamagedObjectException(file, "access to it is denied", denial),
+                        duration);
+    }
+
+    private static Predicate<Call> reads(Predicate<String> locations) {
+        return call -> call.verb() == Call.Verb.READ && locations.test(call.subject());
+    }
+
+    private static void insist(Story story, Runnable request) {
+        story.await("an answer", () -> Client.succeeds(request));
+    }
+
+    private static void restartAll(Story story) {
+        story.cluster.machines().forEach(Machine::crash);
+        story.cluster.machines().forEach(Machine::restart);
+    }
+
+    private static Repair giveUp(String file) {
+        return new Repair(List.of(file), false, false);
+    }
+
+    private static String firstFile(Story story) {
+        return story.state().retainedFiles().findFirst().orElseThrow().source().location();
+    }
+
+    private static String firstRun(Story story) {
+        return story.state().indexes().values().stream()
+                .flatMap(index -> index.coverage().runs().values().stream())
+                .flatMap(stored -> stored.run().shards().stream())
+                .findFirst()
+                .orElseThrow()
+                .slice()
+                .location();
+    }
+}
