@@ -85,6 +85,14 @@ class SnapshotIdsTest {
     }
 
     @Test
+    void icebergFilesOfALostHistoryDoNotPassForThoseOfTheNext() {
+        cluster.start("both").createTable("t", "'key': ['n']", "n int").write("n\n1\n2\n3\n");
+        List<String> lost = filesAfterDeleting(1, restartAfterCopying(cluster.store(), backup));
+        List<String> next = filesAfterDeleting(2, restartAfterCopying(backup, cluster.store()));
+        assertThat(next).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
     void idsThatAnOlderReleaseShowsStayWhenTheLevelRises() {
         Api server = cluster.start("both", "--feature-level", "2");
         writeAndCompact(server.createTable("t", "", "n int"));
@@ -109,6 +117,16 @@ class SnapshotIdsTest {
         cluster.stopAll();
         CopiedStoreTest.sync(from, to);
         return new Api(cluster.start("both", Map.of()).url());
+    }
+
+    /** The manifest list and the delete file, which servers write only if no object has their names. */
+    private static List<String> filesAfterDeleting(int key, Api server) {
+        server.table("t").erase("n\n" + key + "\n");
+        JsonNode current = snapshotsAt(server).getLast();
+        JsonNode plan = plan(server, current.get("snapshot-id").asLong()).ok();
+        return List.of(
+                current.required("manifest-list").asText(),
+                plan.requiredAt("/delete-files/0/file-path").asText());
     }
 
     private static void writeAndCompact(Api table) {
