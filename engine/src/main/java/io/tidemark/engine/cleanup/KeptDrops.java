@@ -5,13 +5,14 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Dropped tables whose rows stay for a while. A drop that gives only a name may be a late copy of an earlier drop of that
  * name, and no server can tell that from a new request.
  *
  * <pre>
- * catalog/@kept/NAME/ID-MILLIS   the table stays until that time
+ * catalog/@kept/NAME/ID-MILLIS   the table stays for its period, which ends at that time or later
  * catalog/@missed/NAME           a drop once found no table of this name
  * </pre>
  */
@@ -19,7 +20,6 @@ public record KeptDrops(ObjectStore store) {
     private static final String KEPT = "catalog/@kept/";
     private static final String MISSED = "catalog/@missed/";
 
-    /** Servers come back to a dropped table for nearly two days. */
     private static final Duration LONGEST = Duration.ofDays(1);
 
     public record Kept(String id, long untilMillis) {}
@@ -34,9 +34,8 @@ public record KeptDrops(ObjectStore store) {
 
     /** Call it before the drop. */
     public void keep(TableState table, long nowMillis) {
-        // The pauses between those visits double, and the period of erasure must hold.
-        long seconds = Math.min(LONGEST.toSeconds(), table.header().retention().eraseSeconds() / 2);
-        store.putIfAbsent(location(table.name(), new Kept(table.id(), nowMillis + seconds * 1000)), new byte[0]);
+        Kept kept = new Kept(table.id(), nowMillis + periodOf(table).toMillis());
+        store.putIfAbsent(location(table.name(), kept), new byte[0]);
     }
 
     public List<Kept> named(String name) {
@@ -49,11 +48,11 @@ public record KeptDrops(ObjectStore store) {
     }
 
     /** Returns false while the dropped table's objects must stay. */
-    public boolean release(TableState dropped, long nowMillis) {
+    public boolean release(TableState dropped, Supplier<Duration> keptFor) {
         List<Kept> own = named(dropped.name()).stream()
                 .filter(kept -> kept.id().equals(dropped.id()))
                 .toList();
-        if (own.stream().anyMatch(kept -> kept.untilMillis() > nowMillis)) {
+        if (!own.isEmpty() && keptFor.get().compareTo(periodOf(dropped)) < 0) {
             return false;
         }
         if (!own.isEmpty()) {
@@ -61,6 +60,12 @@ public record KeptDrops(ObjectStore store) {
                     own.stream().map(kept -> location(dropped.name(), kept)).toList());
         }
         return true;
+    }
+
+    /** The pauses between visits double, and the period of erasure must hold. */
+    private static Duration periodOf(TableState table) {
+        return Duration.ofSeconds(
+                Math.min(LONGEST.toSeconds(), table.header().retention().eraseSeconds() / 2));
     }
 
     private static String location(String name, Kept kept) {

@@ -120,7 +120,7 @@ public final class Liveness {
         return vectors(files, _ -> {});
     }
 
-    /** @param firstSay may {@linkplain FileCheck#decide decide} doubts in some cheaper way */
+    /** @param firstSay is called for each stretch of the deletes, and may {@linkplain FileCheck#decide decide} doubts in some cheaper way */
     public List<DeletionVector> vectors(List<DataFile> files, Consumer<List<FileCheck>> firstSay) {
         List<DeleteLogShard> shards = shardsFor(files);
         Deque<Supplier<DigestRows>> stretches = new ArrayDeque<>();

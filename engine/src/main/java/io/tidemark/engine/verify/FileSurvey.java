@@ -13,6 +13,7 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -36,14 +37,17 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
     Found take(Readers readers, Liveness liveness, int parallelism) {
         Fingerprints found = Fingerprints.of(files.size());
         List<Integer> places = IntStream.range(0, files.size()).boxed().toList();
+        AtomicBoolean unread = new AtomicBoolean(true);
         long deadRows = liveness
-                .vectors(
-                        files,
-                        checks -> readers.scheduler().map(places, parallelism, place -> {
+                .vectors(files, checks -> {
+                    if (unread.getAndSet(false)) {
+                        readers.scheduler().map(places, parallelism, place -> {
                             readers.scheduler().betweenSteps();
                             found.addAll(read(readers, checks.get(place)), place);
                             return place;
-                        }))
+                        });
+                    }
+                })
                 .stream()
                 .mapToLong(vector -> vector.deadAt(log.through()).getLongCardinality())
                 .sum();

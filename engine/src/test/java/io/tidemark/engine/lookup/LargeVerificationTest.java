@@ -104,6 +104,20 @@ class LargeVerificationTest {
     }
 
     @Test
+    void deletesThatTakeSeveralStretchesCountNoFileTwice() {
+        table.hasWorkers = false;
+        List<Object[]> rows = files(1, 600_000, row -> "id" + row).getFirst();
+        table.firstImport(rows, rows);
+        table.commit(List.of(new HandDrivenTable.Batch(rows.subList(1, rows.size()), true)), true);
+        table.settle();
+
+        Verification found = table.reader.verify("by_postcode", null);
+
+        assertThat(found.problems()).isEmpty();
+        assertThat(found.rows()).isOne();
+    }
+
+    @Test
     void aDuplicateAmongUpsertedRowsIsCounted() {
         table.upsert(new Object[] {"twice", "old", 1L}, new Object[] {"replaced", "old", 1L});
         table.upsert(new Object[] {"replaced", "new", 2L});

@@ -10,6 +10,7 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,11 +29,18 @@ public final class DropsByName {
 
     /** Deletes what a dropped table has on the store, unless its rows are still kept. */
     static void deleteUnlessKept(NodeContext node, Timeline dropped) {
+        deleteUnlessKept(node, dropped, () -> Duration.ZERO);
+    }
+
+    /** Returns whether it has. */
+    static boolean deleteUnlessKept(NodeContext node, Timeline dropped, Supplier<Duration> keptFor) {
         TableState state = dropped.known().state();
         new ForerunnerRequests(node).forgetIfOld(state);
-        if (new KeptDrops(node.store()).release(state, node.scheduler().nowMillis())) {
+        boolean released = new KeptDrops(node.store()).release(state, keptFor);
+        if (released) {
             new DroppedTableObjects(node.store(), dropped).delete();
         }
+        return released;
     }
 
     /** Another copy of a drop that finds nothing may come when there is a table. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.cleanup.KeptTimes;
 import io.tidemark.timeline.log.WakeSchedule;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,12 +25,14 @@ final class HostedTables {
 
     private final Host host;
     private final LostEntries lostEntries;
+    private final KeptTimes keptTimes;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
     private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
     private final Deque<WakeSchedule.Entry> due = new ArrayDeque<>();
 
     HostedTables(Host host) {
         this.host = host;
+        this.keptTimes = new KeptTimes(host.node().store(), host.node().scheduler());
         this.lostEntries = new LostEntries(host);
     }
 
@@ -121,6 +124,10 @@ final class HostedTables {
                 surplus--;
             }
         }
+    }
+
+    KeptTimes keptTimes() {
+        return keptTimes;
     }
 
     /** Lets go of a table that has been closed. */

@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cleanup.KeptTimes;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Timeline;
@@ -15,6 +16,8 @@ final class TableWatch {
     private static final Duration FIRST_PURGE_PAUSE = Duration.ofSeconds(10);
     /** For two days, writers and workers that have not heard of a drop may still add objects. */
     private static final int PURGES = 15;
+    /** A server that restarts loses the time that it has counted since its last visit. */
+    private static final int MOST_DOUBLINGS_WHILE_KEPT = 7;
 
     private final Host host;
     private final Scheduler scheduler;
@@ -127,10 +130,13 @@ final class TableWatch {
     private void purge(TableState state) {
         takeovers.resign();
         host.liveNames().unlist(state);
-        DropsByName.deleteUnlessKept(host.node(), timeline);
+        KeptTimes keptTimes = tables.keptTimes();
+        boolean deleted = DropsByName.deleteUnlessKept(host.node(), timeline, () -> keptTimes.visit(state.id()));
+        boolean wasKept = deleted && keptTimes.forget(state.id());
         long done = Math.max(0, agendaRank - state.instant()) + 1;
-        if (done < PURGES) {
-            long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << (done - 1));
+        if (!deleted || wasKept || done < PURGES) {
+            long doublings = Math.min(done - 1, deleted ? PURGES - 2 : MOST_DOUBLINGS_WHILE_KEPT);
+            long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << doublings);
             host.wakeSchedule().add(new WakeSchedule.Entry(due, state.instant() + done, state.id()));
         } else {
             host.wakeSchedule().forget(state.id());

@@ -1,0 +1,39 @@
+package io.tidemark.simulation.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cleanup.KeptDrops;
+import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeptDropTest {
+    private static final int ERASE_SECONDS = 1_400;
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 0, 2})
+    void oneWrongClockNeitherShortensNorLengthensThePeriod(int daysWrong) {
+        Story.tell(1, Story.TAGGED, new Retention(60, 60, ERASE_SECONDS), Settings.DEFAULT, story -> {
+            String file = story.fileOf(story.write(Story.row(1, "a")));
+            new KeptDrops(story.client.store()).noteMiss(Cluster.TABLE);
+            story.cluster
+                    .servers()
+                    .forEach(server -> story.client.through(server).table());
+            story.cluster.servers().getFirst().setClockError(Duration.ofDays(daysWrong));
+
+            story.client.through(story.cluster.servers().getLast()).ask("drop", (server, _) -> {
+                server.dropTable(server.tableToDrop(Cluster.TABLE), false, Caller.PRESENT);
+                return true;
+            });
+
+            story.client.process().sleep(Duration.ofSeconds(ERASE_SECONDS / 2));
+            assertThat(story.cluster.stores(file)).isTrue();
+            story.client.process().sleep(Duration.ofSeconds(ERASE_SECONDS / 2));
+            assertThat(story.cluster.stores(file)).isFalse();
+        });
+    }
+}
