@@ -29,6 +29,7 @@ final class Shares {
     private final Scheduler scheduler;
     private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
     private final Map<String, Long> behindNanos = new HashMap<>();
+    private final Turns turns = new Turns();
     private long reservedForBuildsUntilNanos;
 
     int slots;
@@ -69,7 +70,8 @@ final class Shares {
     @Nullable
     Ticket next(WorkerState seat, Spread spread, Predicate<Ticket> suits) {
         int upkeep = queue(Lane.UPKEEP).running();
-        boolean upkeepIsOwed = upkeep * 10 < (upkeep + queue(Lane.BUILD).running()) * upkeepTenths();
+        int busy = upkeep + queue(Lane.BUILD).running();
+        boolean upkeepIsOwed = busy == 0 ? turns.isUpkeeps(scheduler.nanoTime()) : upkeep * 10 < busy * upkeepTenths();
         for (Lane lane : upkeepIsOwed
                 ? List.of(Lane.QUICK, Lane.READ, Lane.UPKEEP, Lane.BUILD)
                 : List.of(Lane.QUICK, Lane.READ, Lane.BUILD, Lane.UPKEEP)) {
@@ -77,6 +79,7 @@ final class Shares {
                     && seat.hasRoom(lane)
                     && !(spread == Spread.EVEN && hasItsShare(seat, lane))
                     && queue(lane).take(table -> mayRun(lane, table), suits) instanceof Ticket ticket) {
+                turns.given(lane, upkeepTenths(), scheduler.nanoTime());
                 return ticket;
             }
         }

@@ -275,6 +275,49 @@ class TaskBoardTest {
         assertThat(standstill("worker", running)).isZero();
     }
 
+    @Test
+    void aLoneSlotGivesUpkeepAFifthOfItsTimeBesideABuild() {
+        submit(Lane.BUILD, 100);
+        submit(Lane.UPKEEP, 100);
+
+        assertThat(lanesOnOneSlot(12, Duration.ofMillis(100)))
+                .containsExactly(
+                        Lane.BUILD,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP,
+                        Lane.BUILD,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP,
+                        Lane.BUILD,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP,
+                        Lane.UPKEEP);
+    }
+
+    @Test
+    void longTasksOfUpkeepAlternateWithABuildOnALoneSlot() {
+        submit(Lane.BUILD, 100);
+        submit(Lane.UPKEEP, 100);
+
+        assertThat(lanesOnOneSlot(4, Duration.ofSeconds(2)))
+                .containsExactly(Lane.BUILD, Lane.UPKEEP, Lane.BUILD, Lane.UPKEEP);
+    }
+
+    /** A build's task takes a second. */
+    private List<Lane> lanesOnOneSlot(int tasks, Duration ofUpkeep) {
+        List<Lane> lanes = new ArrayList<>();
+        while (lanes.size() < tasks) {
+            List<Message.Assignment> given = board.poll(new Message.Poll("worker", sequence++, 1, Set.of(), null))
+                    .tasks();
+            lanes.add(given.getFirst().lane());
+            pass(lanes.getLast() == Lane.BUILD ? Duration.ofSeconds(1) : ofUpkeep);
+            finish("worker", given);
+        }
+        return lanes;
+    }
+
     private Set<Long> oneTaskOn(String worker) {
         submit(Lane.BUILD, 1);
         return Set.of(poll(worker).getFirst().id());
