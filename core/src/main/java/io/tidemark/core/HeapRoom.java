@@ -33,6 +33,9 @@ public final class HeapRoom implements Allowance {
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.
             System.gc();
+            if (!fits(bytes) && HeapCaches.empty()) {
+                System.gc();
+            }
             if (!fits(bytes)) {
                 throw new NoRoomException(
                         ErrorCode.UNAVAILABLE, "Cannot hold " + user + " now: other work has the memory. Try again.");

@@ -32,6 +32,9 @@ public final class ReadCache {
                 .maximumWeight(budgetBytes)
                 .weigher((CacheKey key, Weighed entry) -> entry.bytes())
                 .build();
+        if (budgetBytes > 0) {
+            HeapCaches.add(values);
+        }
     }
 
     @SuppressWarnings("unchecked")

@@ -1,0 +1,47 @@
+package io.tidemark.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class HeapRoomTest {
+    @Test
+    void aFullCacheGivesWayToALargePage() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx200m",
+                        "-XX:+UseG1GC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        InASmallHeap.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(output).contains("62914560 bytes beside 0 cached");
+    }
+
+    private record Block(int number) implements CacheKey {
+        @Override
+        public Origin origin() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    static final class InASmallHeap {
+        private InASmallHeap() {}
+
+        public static void main(String[] arguments) {
+            ReadCache cache = new ReadCache(new SystemScheduler(), 120 << 20);
+            for (int block = 0; block < 1800; block++) {
+                cache.put(new Block(block), new byte[1 << 16], 1 << 16);
+            }
+            byte[] page = new HeapRoom("a page").spend(60 << 20, () -> new byte[60 << 20]);
+            System.out.println(page.length + " bytes beside " + cache.usedBytes() + " cached");
+        }
+    }
+}
