@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,21 +22,36 @@ import java.util.random.RandomGenerator;
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int IDLE_THREAD_SECONDS = 15;
 
+    /** Set on the threads that {@code prepareThread} may have lowered. A thread that one of them made would be as low, for good. */
+    private static final ThreadLocal<Boolean> IS_PREPARED = ThreadLocal.withInitial(() -> false);
+
     private final CpuPermits turns = new CpuPermits(2 * Runtime.getRuntime().availableProcessors());
     private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();
     private final ExecutorService threads;
+    private final boolean prepares;
     private final ThreadLocal<Boolean> isUrgent = ThreadLocal.withInitial(() -> false);
     private final ExecutorService urgentThreads = pool(() -> isUrgent.set(true));
 
     public SystemScheduler() {
-        this(() -> {});
+        this(() -> {}, false);
     }
 
     /** @param prepareThread runs first on each new thread, but for those of {@link #startUrgently} */
     public SystemScheduler(Runnable prepareThread) {
-        threads = pool(prepareThread);
+        this(
+                () -> {
+                    IS_PREPARED.set(true);
+                    prepareThread.run();
+                },
+                true);
+    }
+
+    private SystemScheduler(Runnable prepareThread, boolean prepares) {
+        this.threads = pool(prepareThread);
+        this.prepares = prepares;
+        timer.prestartCoreThread();
     }
 
     private ExecutorService pool(Runnable prepareThread) {
@@ -53,7 +68,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                 });
     }
 
-    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1,
             work -> {
                 Thread thread = new Thread(work, "tidemark-timer");
@@ -122,10 +137,18 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private <T> CompletableFuture<T> fork(Supplier<T> work, ExecutorService pool) {
         try {
-            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), pool);
+            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), entryTo(pool));
         } catch (RejectedExecutionException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
         }
+    }
+
+    /** The timer's thread has the process's own priority to hand on. */
+    private Executor entryTo(ExecutorService pool) {
+        boolean staysLow = prepares && pool.equals(threads);
+        return staysLow || !IS_PREPARED.get() || timer.isShutdown()
+                ? pool
+                : work -> timer.execute(() -> pool.execute(work));
     }
 
     @Override

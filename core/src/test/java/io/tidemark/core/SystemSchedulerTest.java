@@ -17,6 +17,19 @@ class SystemSchedulerTest {
         assertThatThrownBy(() -> scheduler.fork(() -> 1)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
+    /** A thread starts with the priority of the one that made it, as it does with this variable. */
+    @Test
+    void aThreadOfLowPriorityMakesNoThreadOfTheOrdinaryPool() {
+        InheritableThreadLocal<String> priority = new InheritableThreadLocal<>();
+        priority.set("normal");
+        try (SystemScheduler ordinary = new SystemScheduler();
+                SystemScheduler forTasks = new SystemScheduler(() -> priority.set("low"))) {
+            assertThat(forTasks.fork(priority::get).join()).isEqualTo("low");
+            assertThat(forTasks.fork(() -> ordinary.fork(priority::get).join()).join())
+                    .isEqualTo("normal");
+        }
+    }
+
     @Test
     void anErrorInAMapIsThrownOnlyOnceItsOtherThreadsHaveEnded() {
         CompletableFuture<Void> otherBegan = new CompletableFuture<>();

@@ -30,6 +30,9 @@ public final class NodeCommand implements Callable<Integer> {
             "showThreadName", "false",
             "showShortLogName", "true");
 
+    /** For a worker that shares its machine with servers. Lowering its whole process would starve upkeep that is behind. */
+    public static final String BESIDE_SERVERS_PROPERTY = "tidemark.beside.servers";
+
     /** As with the JVM's ExitOnOutOfMemoryError. */
     static final int EXIT_ON_ERROR = 3;
 
@@ -49,10 +52,19 @@ public final class NodeCommand implements Callable<Integer> {
         LOG_FORMAT.forEach(
                 (name, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value));
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::exitOnError);
+        boolean besideServers = Boolean.getBoolean(BESIDE_SERVERS_PROPERTY);
+        if (besideServers) {
+            LowPriority.forOtherThreads();
+        }
         Node node;
         try {
             if (options.role.works() && options.slots(false) > 1) {
-                Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
+                Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+                    if (besideServers) {
+                        LowPriority.forThisThread();
+                    }
+                    WarmUp.run();
+                });
             }
             node = Node.start(options, LowPriority::forThisThread);
             if (node.needsServerWarmUp()) {

@@ -15,7 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
@@ -41,6 +44,50 @@ class LocalClusterTest {
             assertThatThrownBy(() -> cluster.restart(server.name())).hasMessageContaining("Cannot start");
         } finally {
             cluster.down();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWorkerLowersItsRuntimesThreadsAndKeepsItsOwnPriorityForUrgentUpkeep(@TempDir Path folder) throws IOException {
+        LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(folder.resolve("cluster"))
+                .servers(1)
+                .workers(1)
+                .build());
+        try {
+            int own = niceness(ProcessHandle.current().pid(), "VM Thread");
+            long worker = cluster.nodes().stream()
+                    .filter(node -> node.name().equals("worker-1"))
+                    .findFirst()
+                    .orElseThrow()
+                    .pid();
+
+            assertThat(niceness(worker, "tidemark-timer")).isEqualTo(own);
+            assertThat(niceness(worker, "VM Thread")).isEqualTo(Math.max(own, 10));
+        } finally {
+            cluster.down();
+        }
+    }
+
+    private static int niceness(long pid, String threadName) throws IOException {
+        String name = "(" + threadName + ") ";
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+            for (Path thread : threads.toList()) {
+                String stat = contentsUnlessEnded(thread.resolve("stat"));
+                if (stat.contains(name)) {
+                    return Integer.parseInt(
+                            stat.substring(stat.indexOf(name) + name.length()).split(" ", -1)[16]);
+                }
+            }
+        }
+        throw new AssertionError("No thread is named " + threadName);
+    }
+
+    private static String contentsUnlessEnded(Path ofThread) {
+        try {
+            return Files.readString(ofThread);
+        } catch (IOException ended) {
+            return "";
         }
     }
 

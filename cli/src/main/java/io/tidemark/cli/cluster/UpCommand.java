@@ -67,7 +67,11 @@ final class UpCommand extends ClusterAction {
     @Option(names = "--slots", paramLabel = "N", description = "Tasks that each worker runs at once.")
     private Optional<Integer> slots = Optional.empty();
 
-    @Option(names = "--worker-nice", paramLabel = "N", description = "The workers' niceness, 0 to 19. Default: 10.")
+    @Option(
+            names = "--worker-nice",
+            paramLabel = "N",
+            description =
+                    "The niceness of all that workers do, 0 to 19. Default: 0, and they lower all but urgent work.")
     private Optional<Integer> workerNice = Optional.empty();
 
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "A further JVM option for every node.")

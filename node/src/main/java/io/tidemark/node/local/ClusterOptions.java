@@ -32,7 +32,7 @@ public final class ClusterOptions {
     final List<String> nodeArguments = new ArrayList<>();
     final Map<String, String> environment = new HashMap<>();
     String store;
-    int workerNice = 10;
+    int workerNice;
 
     @Nullable
     Integer slots;

@@ -75,6 +75,7 @@ final class ClusterPlan {
         }
         if (worker) {
             command.addAll(buildTuning());
+            command.add("-D" + NodeCommand.BESIDE_SERVERS_PROPERTY + "=true");
         }
         command.addAll(group.jvmOptions);
         command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
