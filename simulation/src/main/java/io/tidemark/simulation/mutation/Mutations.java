@@ -41,7 +41,7 @@ final class Mutations {
                     "Take it for won",
                     new Edit(
                             "Sequencer",
-                            "first = first.applyToEither(scheduler.fork(put), answer -> answer);",
+                            "first = first.applyToEither(scheduler.fork(request), answer -> answer);",
                             "first = CompletableFuture.completedFuture(Optional.of(true));")),
             new Mutation(
                     "follower-boundary",

@@ -37,7 +37,10 @@ public final class Sequencer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int MAX_BATCH_CHANGES = 1024;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-    private static final Duration PUT_LIMIT = Duration.ofSeconds(1);
+
+    /** Soon enough that a locked step with one slow request still ends within a second. */
+    private static final Duration OVERDUE = Duration.ofMillis(300);
+
     private static final int PUT_BYTES_PER_MILLI = 5000;
     private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
 
@@ -237,7 +240,7 @@ public final class Sequencer implements AutoCloseable {
         writingSinceNanos = OptionalLong.of(startNanos);
         // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
         boolean durable = changes.isEmpty()
-                ? persistently(() -> Optional.of(timeline.fresh().slot() == head.slot()))
+                ? promptly(() -> Optional.of(timeline.fresh().slot() == head.slot()))
                 : append(
                         new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers),
                         requests.getFirst().encoded(),
@@ -258,7 +261,7 @@ public final class Sequencer implements AutoCloseable {
         long putNanos = scheduler.nanoTime();
         // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
         boolean won = persistently(() -> firstAnswer(
-                PUT_LIMIT.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
+                OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
                 () -> log.tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
@@ -269,8 +272,8 @@ public final class Sequencer implements AutoCloseable {
         // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
         boolean gap = lastPutNanos.isEmpty()
                 || scheduler.since(lastPutNanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
-        if (!persistently(() -> Optional.of(log.trusts(slot)))
-                || (gap && !persistently(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
+        if (!promptly(() -> Optional.of(log.trusts(slot)))
+                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
             return false;
         }
         awaitWitness.run();
@@ -281,14 +284,18 @@ public final class Sequencer implements AutoCloseable {
         return true;
     }
 
-    /** Sends another copy of an overdue put, at ever longer intervals. All hold the same bytes, so any answer will do. */
-    private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> put) {
-        CompletableFuture<Optional<Boolean>> first = scheduler.fork(put);
+    private boolean promptly(Supplier<Optional<Boolean>> question) {
+        return persistently(() -> firstAnswer(OVERDUE, question));
+    }
+
+    /** Sends another copy of an overdue request, at ever longer intervals. All are the same, so any answer will do. */
+    private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> request) {
+        CompletableFuture<Optional<Boolean>> first = scheduler.fork(request);
         for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
             if (ended.isDone()) {
                 return Optional.empty();
             }
-            first = first.applyToEither(scheduler.fork(put), answer -> answer);
+            first = first.applyToEither(scheduler.fork(request), answer -> answer);
         }
         return scheduler.await(first);
     }
