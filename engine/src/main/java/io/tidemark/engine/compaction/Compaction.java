@@ -1,6 +1,7 @@
 package io.tidemark.engine.compaction;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
@@ -17,7 +18,6 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.Compacted;
-import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Pin;
@@ -87,21 +87,35 @@ public final class Compaction {
             CompletableFuture<?>[] groups = choose(job.snapshot(), effort, lastFileId).stream()
                     .map(inputs -> job.run(
                                     new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
-                            .thenCompose(written -> withLaterIndexes(job, written, additions))
-                            .thenCompose(written -> term.scheduler()
-                                    .fork(() -> gaps.inGap(effort, () -> swap(job, inputs, written, effort)))))
+                            .thenCompose(written ->
+                                    term.scheduler().fork(() -> putInPlace(job, inputs, written, additions, effort))))
                     .toArray(CompletableFuture<?>[]::new);
             // One unreadable file fails only its own group.
             job.await(CompletableFuture.allOf(groups));
         }
     }
 
+    private Part putInPlace(Job job, List<DataFile> inputs, Part written, TaskGroup additions, Effort effort) {
+        Part covered = job.await(withLaterIndexes(job, written, additions));
+        return gaps.inGap(effort, () -> swap(job, inputs, covered, effort))
+                ? covered
+                : putInPlace(job, inputs, covered, additions, effort);
+    }
+
     /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deletes are carried over. */
-    private Outcome swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
+    private boolean swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
         List<Long> ids = inputs.stream().map(DataFile::id).toList();
         if (!job.snapshot().schema().keyed()) {
-            return job.await(job.record(new Compacted(
-                    job.pin(), ids, inputs.getFirst().foldedThrough(), written.data(), written.entries(), null)));
+            return record(
+                    job,
+                    effort,
+                    new Compacted(
+                            job.pin(),
+                            ids,
+                            inputs.getFirst().foldedThrough(),
+                            written.data(),
+                            written.entries(),
+                            null));
         }
         try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
             TableState state = holding.snapshot();
@@ -122,8 +136,23 @@ public final class Compaction {
                                             job.output()),
                                     new TaskGroup(Lane.QUICK)))
                             .vector();
-            return job.await(job.record(
-                    new Compacted(job.pin(), ids, log.through(), written.data(), written.entries(), carried)));
+            return record(
+                    job,
+                    effort,
+                    new Compacted(job.pin(), ids, log.through(), written.data(), written.entries(), carried));
+        }
+    }
+
+    /** Returns false if an index has been planned since the output got its entries. */
+    private boolean record(Job job, Effort effort, Compacted change) {
+        try {
+            job.await(term.sequencer().submit(change, effort.patience()));
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.REFUSED && !job.failed() && change.wouldBeDebt(term.state())) {
+                return false;
+            }
+            throw e;
         }
     }
 

@@ -32,7 +32,14 @@ public record Compacted(
             DataFile input = state.file(id);
             Checks.require(input != null && !input.removed(), "An input of the compaction is no longer in the table");
         }
+        Checks.require(!wouldBeDebt(state), "The output lacks the entries of a new index");
         return Verdict.RECORD;
+    }
+
+    public boolean wouldBeDebt(TableState state) {
+        return output != null
+                && state.indexes().values().stream()
+                        .anyMatch(index -> index.maintained() && !entries.containsKey(index.id()));
     }
 
     @Override
