@@ -32,6 +32,7 @@ final class TableViews {
     private final TailLoader tailLoader;
     private final RollingTail tail;
     private final long mostTailKeys;
+    private final TailWait tailWait;
 
     TableViews(NodeContext context, Readers readers, TableSource source, Recovery recovery) {
         this.readers = readers;
@@ -40,6 +41,7 @@ final class TableViews {
         this.recovery = recovery;
         this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
         this.mostTailKeys = context.settings().tailHeapKeys();
+        this.tailWait = new TailWait(context.scheduler(), source, mostTailKeys);
         // Half as much again as one table may have. A lower setting is meant for each table, and so leaves this alone.
         long ofOne = Math.max(mostTailKeys, Settings.DEFAULT.tailHeapKeys());
         this.tail = new RollingTail(
@@ -70,7 +72,9 @@ final class TableViews {
     }
 
     private TableView withTail(TableState state, long instant) {
-        TableState first = state.tail().keyCount() > mostTailKeys ? settled(state, instant, false) : state;
+        TableState first = state.tail().keyCount() > mostTailKeys
+                ? tailWait.forRoom(settled(state, instant, false), instant)
+                : state;
         TableView view = TableView.of(readers, fanout, tail, mostTailKeys, first, instant);
         while (view == null) {
             view = TableView.of(readers, fanout, tail, mostTailKeys, source.fresh(), instant);

@@ -41,7 +41,6 @@ public final class Settling {
     private static final int TASKS_OF_A_HUGE_TABLE = 256;
 
     private static final int ROUNDS_BEHIND = 3;
-    private static final int MOST_HALVINGS = 4;
 
     private final Term term;
     private final UnreadableFiles unreadable;
@@ -51,8 +50,11 @@ public final class Settling {
     private final RangeOwners keepers;
     private volatile long lastRoundNanos;
 
-    /** A round is lost with its term. So the first unasked one is smaller for each term that finished none, and a success doubles the next. */
+    /** A round is lost with its term. So the first is half as large for each term that finished none, and a success doubles the next. */
     private volatile long provenKeys;
+
+    /** Whether rounds have been lost, so that even one that somebody waits for starts small. */
+    private final boolean wary;
 
     public Settling(Term term, UnreadableFiles unreadable, KeyIndexing keyIndexing, RoundGaps gaps) {
         this.gaps = gaps;
@@ -62,19 +64,30 @@ public final class Settling {
         this.keepers = new RangeOwners(term);
         this.lastRoundNanos = term.scheduler().nanoTime();
         this.rounds = new Rounds(term, Duration.ZERO);
-        this.provenKeys = Math.max(1, 2 * term.settings().taskRows() >> termsWithNoRound(term.state()));
+        long halvings = termsWithNoRound(term.state(), term.settings());
+        long usual = 2 * term.settings().taskRows();
+        this.wary = halvings > 0;
+        this.provenKeys =
+                wary ? Math.max(1, Math.min(usual, unsettledKeys(term.state().tail())) >> halvings) : usual;
     }
 
-    private static long termsWithNoRound(TableState state) {
+    /** Only a term that had a burdensome tail is sure to have tried. */
+    private static long termsWithNoRound(TableState state, Settings settings) {
         DeleteLog log = state.tail().log();
-        long lastRound = log.runs().isEmpty()
-                ? log.through()
-                : Math.max(log.through(), log.runs().lastKey());
-        long fences = state.history().tailMap(lastRound, false).values().stream()
-                .filter(event -> event.kind() == Event.Kind.FENCE)
-                .limit(MOST_HALVINGS + 1)
-                .count();
-        return Math.max(0, fences - 1);
+        long lastRound = log.runs().isEmpty() ? 0 : log.runs().lastKey();
+        long burden = Math.min(mostKeysToWait(settings), settings.taskRows() / SHARE_OF_TASK_ROWS_WORTH_A_ROUND);
+        long keys = 0;
+        for (TailCommit commit : state.tail().between(log.through(), Long.MAX_VALUE)) {
+            keys += commit.keyCount();
+            if (keys >= burden) {
+                long fences = state.history().tailMap(Math.max(lastRound, commit.instant()), false).values().stream()
+                        .filter(event -> event.kind() == Event.Kind.FENCE)
+                        .limit(Long.SIZE)
+                        .count();
+                return Math.max(0, fences - 1);
+            }
+        }
+        return 0;
     }
 
     /** Whether the tail holds more than its rounds should leave, or is half way to turning readers away. */
@@ -157,7 +170,7 @@ public final class Settling {
     private long mostKeys(Effort effort) {
         TableState state = term.state();
         Settings settings = term.settings();
-        long sure = effort == Effort.BACKGROUND ? provenKeys : Long.MAX_VALUE;
+        long sure = effort == Effort.BACKGROUND || wary ? provenKeys : Long.MAX_VALUE;
         if (IndexShare.usable(state) != null) {
             return Math.min(sure, longestIndexedRound(settings));
         }
