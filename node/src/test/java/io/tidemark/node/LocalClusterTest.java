@@ -92,6 +92,20 @@ class LocalClusterTest {
     }
 
     @Test
+    void aSecondStartDoesNotFallBackOnAnEmptyStore(@TempDir Path folder) {
+        String store = folder.resolve("elsewhere").toString();
+        ClusterOptions.Builder plain = ClusterOptions.builder(folder.resolve("cluster"));
+        LocalCluster.up(ClusterOptions.builder(folder.resolve("cluster"))
+                        .workers(0)
+                        .store(store)
+                        .build())
+                .down();
+
+        assertThatThrownBy(() -> LocalCluster.up(plain.workers(0).build()).down())
+                .hasMessageContainingAll("--store", store);
+    }
+
+    @Test
     void nodesRestartAtTheirUrlsAndDownStopsOnlyThem() throws Exception {
         ClusterOptions options = ClusterOptions.builder(dir.resolve("a cluster"))
                 .servers(2)

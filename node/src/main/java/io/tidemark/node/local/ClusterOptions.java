@@ -32,6 +32,7 @@ public final class ClusterOptions {
     final List<String> nodeArguments = new ArrayList<>();
     final Map<String, String> environment = new HashMap<>();
     String store;
+    boolean storeGiven;
     int workerNice;
 
     @Nullable
@@ -39,7 +40,11 @@ public final class ClusterOptions {
 
     private ClusterOptions(Path dir) {
         this.dir = dir.toAbsolutePath().normalize();
-        this.store = this.dir.resolve("store").toUri().toString();
+        this.store = ownStoreOf(this.dir).toUri().toString();
+    }
+
+    static Path ownStoreOf(Path dir) {
+        return dir.resolve("store");
     }
 
     public static Builder builder(Path dir) {
@@ -73,6 +78,7 @@ public final class ClusterOptions {
         /** The default is a folder in the cluster's own. */
         public Builder store(String uri) {
             options.store = StoreConfig.address(uri).toString();
+            options.storeGiven = true;
             return this;
         }
 

@@ -18,9 +18,13 @@ public final class CopiedFolder {
         });
     }
 
+    static Path madeIn(String nodeDir) {
+        return Path.of(nodeDir).resolve("../..").normalize();
+    }
+
     /** A folder that was moved, or has two names, is no copy. */
     static Optional<Path> originalOf(Path dir, String nodeDir) {
-        Path recorded = Path.of(nodeDir).resolve("../..").normalize();
+        Path recorded = madeIn(nodeDir);
         try {
             return Files.exists(recorded.resolve(LocalCluster.FILE)) && !Files.isSameFile(recorded, dir)
                     ? Optional.of(recorded)

@@ -55,6 +55,9 @@ public final class LocalCluster {
             throw ErrorCode.EXISTS.error("A cluster is already running in " + options.dir
                     + ". Stop it with: tidemark cluster down --dir " + options.dir);
         }
+        if (Files.exists(options.dir.resolve(FILE)) && !options.storeGiven) {
+            read(options.dir).requireOwnStore();
+        }
         List<LocalNode> nodes = new ClusterPlan(options, Machine.current()).nodes();
         LocalCluster cluster =
                 new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
@@ -133,6 +136,17 @@ public final class LocalCluster {
 
     public void down() {
         Processes.stop(nodes());
+    }
+
+    /** Falling back on the folder's own store would start an empty cluster. */
+    private void requireOwnStore() {
+        Path madeIn = CopiedFolder.madeIn(nodes().getFirst().dir());
+        URI store = URI.create(store());
+        if (!"file".equals(store.getScheme()) || !Path.of(store).equals(ClusterOptions.ownStoreOf(madeIn))) {
+            throw ErrorCode.INVALID.error(
+                    "The cluster in " + dir + " last ran with --store " + store + ". Give that again, or --store "
+                            + ClusterOptions.ownStoreOf(dir) + " for a store in its folder.");
+        }
     }
 
     private boolean runsInItsFolder() {
