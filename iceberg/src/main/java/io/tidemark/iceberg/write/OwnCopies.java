@@ -5,6 +5,7 @@ import io.tidemark.core.HeapGate;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -20,9 +21,6 @@ import org.apache.iceberg.TableProperties;
  * @param deletesAfter503 the client does that after a common error, and not only after a rare one
  */
 record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503) {
-    /** Copying more could outlast the client's patience, which is worth it only where the danger is common. */
-    private static final long MOST_BYTES = 1L << 30;
-
     private static final int PARALLEL_COPIES = 8;
     private static final int LONGEST_NAME = 100;
     private static final int READ_BYTES = 4 << 20;
@@ -30,19 +28,18 @@ record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503
 
     /** The files to commit, in the same order. */
     List<ParquetSource> inPlaceOf(List<ParquetSource> files) {
-        long bytes = files.stream()
-                .filter(this::atRisk)
-                .mapToLong(ParquetSource::size)
-                .sum();
-        return bytes > MOST_BYTES && !deletesAfter503
-                ? files
-                : context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
+        return context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
     }
 
     /** Other files from outside the store were there before the commit, so its failure does not delete them. */
     private boolean atRisk(ParquetSource file) {
         return !file.outsideStore()
-                || (deletesAfter503 && table.properties().containsKey(TableProperties.WRITE_DATA_LOCATION));
+                || (table.properties().get(TableProperties.WRITE_DATA_LOCATION) instanceof String folder
+                        && (deletesAfter503 || isBelow(folder, file)));
+    }
+
+    private static boolean isBelow(String folder, ParquetSource file) {
+        return file.location().startsWith(IcebergPaths.toUri(folder).replaceFirst("/*$", "/"));
     }
 
     private ParquetSource copyOf(ParquetSource file) {

@@ -1,0 +1,92 @@
+package io.tidemark.iceberg.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.iceberg.metadata.Description;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Upload;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class OwnCopiesTest {
+    private static final String TABLE = "0".repeat(32);
+
+    private final Map<String, Long> written = new ConcurrentHashMap<>();
+
+    @Test
+    void aCommitOfOverAGibibyteIsCopied() {
+        long size = (1L << 30) + 1;
+        String copy = committedFor("incoming/" + TABLE + "/data/a.parquet", size, Map.of());
+        assertThat(written).isEqualTo(Map.of(copy, size));
+    }
+
+    @Test
+    void ofFilesOutsideTheStoreThoseAreCopiedThatTheClientWrote() {
+        Map<String, String> properties = Map.of("write.data.path", "s3a://lake/data/");
+        assertThat(committedFor("s3://lake/data/a.parquet", 9, properties)).contains("/copies/");
+        assertThat(committedFor("s3://lake/data2/a.parquet", 9, properties)).isEqualTo("s3://lake/data2/a.parquet");
+    }
+
+    private String committedFor(String location, long size, Map<String, String> properties) {
+        Description columns = Description.of(new Schema(Types.NestedField.optional(1, "a", Types.LongType.get())));
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            NodeContext context = new NodeContext(
+                    scheduler,
+                    new KeepingOnlySizes(),
+                    new ReadCache(scheduler, 0),
+                    (url, message, timeout) -> message,
+                    new SimpleMeterRegistry(),
+                    Settings.DEFAULT);
+            return new OwnCopies(context, TableHeaders.of(TABLE, "t", columns, 0, properties), false)
+                    .inPlaceOf(List.of(new ParquetSource(location, size, "etag", 8, 0, 1, Binding.BY_NAME)))
+                    .getFirst()
+                    .location();
+        }
+    }
+
+    private final class KeepingOnlySizes extends ForwardingStore {
+        KeepingOnlySizes() {
+            super(new MemoryStore());
+        }
+
+        @Override
+        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {}
+
+        @Override
+        public Upload upload(String location) {
+            return new Upload() {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {
+                    written.merge(location, (long) length, Long::sum);
+                }
+
+                @Override
+                public void finish() {}
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public Optional<ObjectInfo> stat(String location) {
+            return Optional.ofNullable(written.get(location)).map(size -> new ObjectInfo(location, size, "etag"));
+        }
+    }
+}
