@@ -8,6 +8,7 @@ import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,19 @@ final class FileBounds {
             }
         }
         return bounds;
+    }
+
+    /** Whether any chunk of UUIDs has bounds. They give no range. */
+    static boolean anyOfUuids(FileMetaData metadata, Projection projection) {
+        return projection.sources().stream()
+                .filter(source -> source.column() != null && source.column().type() == Type.Primitive.UUID)
+                .flatMap(source -> metadata.getRow_groups().stream()
+                        .filter(group -> group.getNum_rows() > 0)
+                        .map(group ->
+                                group.getColumns().get(source.leaf().index()).getMeta_data()))
+                .anyMatch(chunk -> chunk.isSetStatistics()
+                        && (chunk.getStatistics().isSetMin_value()
+                                || chunk.getStatistics().isSetMin()));
     }
 
     private static boolean trusted(FileMetaData metadata, Leaf leaf) {

@@ -29,6 +29,7 @@ import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -77,6 +78,13 @@ public final class ParquetFiles {
     /** For a file of a table that others own and read. Its INT96 times are cut to microseconds, as they do. */
     public ParquetSource inspectFollowed(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return inspect(location, schema, bind, ValueCheck.Rigor.AS_ICEBERG_READS);
+    }
+
+    /** For a file that a table already has, whose dead rows may hold anything. Reading a row checks it. */
+    public ParquetSource inspectUnchecked(String location, Function<List<FileField>, Binding> bind) {
+        Inspected file = asInput(location, () -> inspectForeign(location, Binding.BY_NAME));
+        return file.source()
+                .withBinding(bind.apply(file.footer().schema().fields()).inspected(null, false));
     }
 
     private ParquetSource inspect(
@@ -147,11 +155,20 @@ public final class ParquetFiles {
 
     /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
     public Map<Integer, KeyRange> bounds(ParquetSource source, List<Column> columns) {
+        return fromStatistics(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
+    }
+
+    public boolean hasUuidBounds(ParquetSource source, List<Column> columns) {
+        return fromStatistics(source, columns, FileBounds::anyOfUuids);
+    }
+
+    private <T> T fromStatistics(
+            ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
         Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
         FileMetaData metadata = trailer.decode();
         Projection projection =
                 new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
-        return FileBounds.of(metadata, projection, columns);
+        return read.apply(metadata, projection);
     }
 
     public List<FileField> fieldsOf(String location) {

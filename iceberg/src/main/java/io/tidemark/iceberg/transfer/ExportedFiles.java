@@ -7,8 +7,8 @@ import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
@@ -20,13 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Gives an export its data files. No server stands between those and their readers, so every row is read first, which
- * checks its page. A copy is written anew, in a form that all readers get right and with its rows in the same places.
+ * Gives an export its data files. No server stands between those and their readers, so every live row is read first,
+ * which checks its page. A copy is written anew, in a form that all readers get right and with no dead rows.
  *
  * @param specs those of the served table. The export has no partitions.
  */
@@ -43,7 +45,8 @@ record ExportedFiles(
             throw notInPlace(
                     file, "only its path holds " + String.join(", ", inPath) + ", which PyIceberg would misread");
         }
-        ParquetSource found = inspect(file);
+        ParquetSource found = committed(
+                file, parquet.inspectFollowed(IcebergPaths.toUri(file.location()), view.schema(), binderOf(file)));
         if (found.binding().quirk() instanceof String quirk) {
             throw notInPlace(file, quirk);
         }
@@ -51,20 +54,27 @@ record ExportedFiles(
             throw notInPlace(
                     file, "it has no field ids, so Iceberg's generic reader would take its columns by position");
         }
-        if (hasUuidBounds(found)) {
+        if (parquet.hasUuidBounds(found, view.schema().columns())) {
             throw notInPlace(file, "Iceberg Java would misread the bounds of its UUIDs");
         }
+        // Other readers decode the dead rows too.
         parquet.openForCopy(found).rows(view.schema().columns()).forEachRemaining(_ -> {});
         return view.dataFile(file.location(), found.size(), found.rows(), Map.of());
     }
 
-    DataFile copy(DataFile file, String key) {
+    DataFile copy(DataFile file, RoaringBitmap dead, String key) {
         List<Column> columns = view.schema().columns();
-        ParquetSource found = inspect(file);
+        ParquetSource found =
+                committed(file, parquet.inspectUnchecked(IcebergPaths.toUri(file.location()), binderOf(file)));
         try (Upload upload = target.upload(key)) {
             ParquetWriter writer = new ParquetWriter(columns, upload);
             ParquetReader reader = parquet.openForCopy(found);
-            reader.rows(columns).forEachRemaining(writer::write);
+            reader.rowsSkipping(columns, dead::contains).forEachRemaining(row -> {
+                // A dead row comes with no values.
+                if (row.length > 0) {
+                    writer.write(row);
+                }
+            });
             GeoNotes geometries = new GeoNotes(columns);
             geometries.add(reader);
             ParquetSource written = writer.finish(key, geometries.common());
@@ -73,20 +83,13 @@ record ExportedFiles(
         }
     }
 
-    private ParquetSource inspect(DataFile file) {
-        ParquetSource found = parquet.inspectFollowed(
-                IcebergPaths.toUri(file.location()),
-                view.schema(),
-                fields -> new Binding(fields.stream().anyMatch(field -> field.id() != null), constantsOf(file)));
-        inventory.requireCommitted(file.location(), found);
-        return inventory.withCommittedDigest(file.location(), found);
+    private Function<List<FileField>, Binding> binderOf(DataFile file) {
+        return fields -> new Binding(fields.stream().anyMatch(field -> field.id() != null), constantsOf(file));
     }
 
-    private boolean hasUuidBounds(ParquetSource file) {
-        List<Column> uuids = view.schema().columns().stream()
-                .filter(column -> column.type() == Type.Primitive.UUID)
-                .toList();
-        return !uuids.isEmpty() && !parquet.bounds(file, uuids).isEmpty();
+    private ParquetSource committed(DataFile file, ParquetSource found) {
+        inventory.requireCommitted(file.location(), found);
+        return inventory.withCommittedDigest(file.location(), found);
     }
 
     private static RuntimeException notInPlace(DataFile file, String reason) {

@@ -80,9 +80,14 @@ public final class Exporter {
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);
-                    org.apache.iceberg.DataFile data = copyData
-                            ? exported.copy(file.data(), "data/" + i + ".parquet")
-                            : exported.inPlace(file.data());
+                    if (copyData) {
+                        return file.deleted().getLongCardinality()
+                                        == file.data().recordCount()
+                                ? List.of()
+                                : List.of(new Manifest.Entry(
+                                        exported.copy(file.data(), file.deleted(), "data/" + i + ".parquet"), 1));
+                    }
+                    org.apache.iceberg.DataFile data = exported.inPlace(file.data());
                     return file.deleted().isEmpty()
                             ? List.of(new Manifest.Entry(data, 1))
                             : List.of(
@@ -107,7 +112,8 @@ public final class Exporter {
         long rows = files.stream()
                 .mapToLong(file -> file.data().recordCount() - file.deleted().getLongCardinality())
                 .sum();
-        return new Exported(folder.path("v1.metadata.json"), files.size(), rows);
+        long written = entries.stream().filter(ofFile -> !ofFile.isEmpty()).count();
+        return new Exported(folder.path("v1.metadata.json"), Math.toIntExact(written), rows);
     }
 
     private static IcebergView viewOf(TableMetadata metadata) {
