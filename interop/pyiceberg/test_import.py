@@ -41,6 +41,21 @@ class ImportTest(TableTest):
             rows_of(self.load().scan())
         self.assertEqual(rows_of(self.load().scan(selected_fields=("id",))), [{"id": 1}])
 
+    def test_a_change_that_would_miss_such_a_value_fails(self) -> None:
+        self.put("hour=0/a.parquet", pa.table({"id": [1, 2]}))
+        self.import_folder()
+        row = pa.table({"id": [1], "hour": [0]})
+        for change in [
+            lambda table: table.delete("hour = 0 and id = 1"),
+            lambda table: table.overwrite(row, "hour = 0"),
+            lambda table: table.upsert(row, join_cols=["id", "hour"]),
+        ]:
+            with self.assertRaisesRegex(FileNotFoundError, "in-a-path-for-null"):
+                change(self.load())
+        self.load().overwrite(pa.table({"id": [3], "hour": [5]}), "hour = 5")
+        self.load().add_files([self.put("b.parquet", pa.table({"id": [4], "hour": [6]}))])
+        self.assertCountEqual([(row["id"], row["hour"]) for row in self.own_rows()], [(1, 0), (2, 0), (3, 5), (4, 6)])
+
     def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
         self.put("area=west/a.parquet", pa.table({"id": [1]}))
         self.import_folder()

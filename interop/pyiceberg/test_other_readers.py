@@ -17,3 +17,16 @@ class OtherReadersTest(TableTest):
         self.assertEqual(polars.read_parquet(reply.content).to_dicts(), rows)
         self.assertEqual(fastparquet.ParquetFile(io.BytesIO(reply.content)).to_pandas().to_dict("records"), rows)
         self.assertEqual(self.load().to_polars().collect().to_dicts(), rows)
+
+    def test_polars_filters_by_manifests(self) -> None:
+        self.create([], id="long", town="string")
+        self.write([{"id": 1, "town": "Ayr"}, {"id": 2, "town": "Ely"}])
+        found = self.load(warehouse="manifests").to_polars().filter(polars.col("town") == "Ely")
+        self.assertEqual(found.collect().rows(), [(2, "Ely")])
+
+    def test_polars_reads_files_that_each_have_a_few_dead_rows(self) -> None:
+        self.create(["id"], id="long")
+        for first in (0, 10, 20):
+            self.write([{"id": first + number} for number in range(3)])
+        self.write([{"id": 1}, {"id": 12}, {"id": 20}], "deletes")
+        self.assertCountEqual(self.load().to_polars().collect()["id"].to_list(), [0, 2, 10, 11, 21, 22])

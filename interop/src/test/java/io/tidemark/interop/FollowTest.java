@@ -101,6 +101,8 @@ class FollowTest {
         lake = StockClients.connect("lake", catalog.uri(), Map.of());
         Path rest = catalog.restProperties(folder.resolve("rest.properties"));
         Path jdbc = catalog.jdbcProperties(folder.resolve("jdbc.properties"));
+        Path lazy = Files.writeString(
+                folder.resolve("lazy.properties"), Files.readString(rest) + "snapshot-loading-mode=refs\n");
         // As a Windows editor saves lines that were copied from Spark's configuration.
         Path folders = Files.writeString(
                 folder.resolve("folders.properties"),
@@ -109,7 +111,10 @@ class FollowTest {
         cluster = new TestCluster(
                 folder,
                 "cluster",
-                options -> options.catalog("rest", rest).catalog("jdbc", jdbc).catalog("folders", folders));
+                options -> options.catalog("rest", rest)
+                        .catalog("jdbc", jdbc)
+                        .catalog("folders", folders)
+                        .catalog("lazy", lazy));
     }
 
     @AfterAll
@@ -127,6 +132,7 @@ class FollowTest {
     @AfterEach
     void dropIt() {
         catalog.setAwayForFollowers(false);
+        catalog.setAwayForFullLoads(false);
         cluster.client.tableNames().forEach(table -> cluster.client.table(table).drop());
     }
 
@@ -845,6 +851,71 @@ class FollowTest {
         assertThat(filesPlanned(current(), "kg", "0.5")).isOne();
     }
 
+    @Test
+    void partitionsOfNanAndInfinityArePlanned() throws IOException {
+        Schema schema = new Schema(optional(1, "kg", Types.DoubleType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("kg").build());
+        for (double kg : new double[] {-1, 0.5, Double.POSITIVE_INFINITY, Double.NaN}) {
+            source.newAppend()
+                    .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {kg})))
+                    .commit();
+        }
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+            assertThat(IcebergGenerics.read(served)
+                            .where(Expressions.greaterThan("kg", 0.0))
+                            .build())
+                    .extracting(row -> row.get(0))
+                    .containsExactlyInAnyOrder(0.5, Double.POSITIVE_INFINITY, Double.NaN);
+        }
+    }
+
+    @Test
+    void aClientNeitherDeletesNorWritesAmongTheSourcesFiles() throws IOException {
+        create(2);
+        append(0, 10, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        Set<Path> before = sourceFiles();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+            // Spark's purge and its removal of orphans go by this property too.
+            assertThatThrownBy(served::expireSnapshots).hasMessageContaining("GC is disabled");
+            DataFile file = new SourceFiles(served).data(rows(10, 11, "north"));
+            assertThatThrownBy(() -> served.newAppend().appendFile(file).commit())
+                    .hasMessageContaining("follows");
+        }
+        assertThat(sourceFiles()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFilterOnAnEarlierSnapshotIsNotTestedAgainstTodaysPartitions(boolean nameIsReused) throws IOException {
+        create(2);
+        append(0, 10, "north");
+        long then = current();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        source.updateSchema().renameColumn("code", "old_code").commit();
+        if (nameIsReused) {
+            source.updateSpec().removeField("region").commit();
+            source.updateSchema().renameColumn("region", "code").commit();
+        }
+        source.newAppend().commit();
+        Object code = rows(0, 1, "north").getFirst()[1];
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan = tidemark.loadTable(TableIdentifier.of("default", name))
+                    .newScan()
+                    .useSnapshot(then)
+                    .filter(Expressions.equal("code", code));
+            assertThat(scan.planFiles())
+                    .extracting(task -> task.residual().toString())
+                    .containsExactly(Expressions.equal("code", code).toString());
+        }
+    }
+
     /** As Spark asks, which names the snapshot that it has loaded. */
     private int filesPlanned(long snapshot, String column, String json) throws IOException {
         String body = """
@@ -913,6 +984,23 @@ class FollowTest {
                     .commit();
             assertThat(cluster.scan(name)).hasSize(22);
         }
+    }
+
+    @Test
+    void aCatalogThatFailsALoadOfAllSnapshotsIsUnavailable() {
+        create(2);
+        append(0, 10, "north");
+        cluster.client.follow(name, "lazy", "db." + name, null);
+        catalog.setAwayForFullLoads(true);
+        append(10, 20, "north");
+        append(20, 30, "north");
+        try (TidemarkClient hasty = TidemarkClient.builder(List.of(URI.create(cluster.url(1))))
+                .patience(Duration.ofSeconds(2))
+                .build()) {
+            assertFails(ErrorCode.UNAVAILABLE, "", () -> hasty.table(name).scan(Read.latest()));
+        }
+        catalog.setAwayForFullLoads(false);
+        assertThat(cluster.scan(name)).hasSize(30);
     }
 
     @Test

@@ -139,8 +139,8 @@ class JavaReadTest {
         writer.delete("delete", List.of(new Object[] {3}, new Object[] {1199})).instantOrThrow();
         try (RESTCatalog writers = StockClients.connect(
                 cluster.url(1), Map.of("warehouse", "writers", "header.X-Client-Version", "Apache Iceberg 1.6.1"))) {
-            assertThat(writers.loadTable(name("large")).currentSnapshot().manifestListLocation())
-                    .endsWith("planned-on-the-server.avro");
+            var current = writers.loadTable(name("large")).currentSnapshot();
+            assertThat(current.manifestListLocation()).endsWith("planned-" + current.snapshotId() + ".avro");
         }
         Table table = planned.loadTable(name("large"));
         table.newAppend()

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
@@ -15,10 +17,13 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -71,9 +76,10 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
     public byte[] encode() {
         InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
         if (holdsDeletes()) {
-            writeEntries(ManifestFiles.writeDeleteManifest(FORMAT_VERSION, spec, out, snapshotId), DeleteFile.class);
+            writeEntries(
+                    ManifestFiles.writeDeleteManifest(FORMAT_VERSION, spec, out, snapshotId), DeleteFile.class::cast);
         } else {
-            writeEntries(ManifestFiles.write(FORMAT_VERSION, spec, out, snapshotId), org.apache.iceberg.DataFile.class);
+            writeEntries(ManifestFiles.write(FORMAT_VERSION, spec, out, snapshotId), this::withEmptyStatistics);
         }
         return out.toByteArray();
     }
@@ -90,6 +96,19 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
             throw new UncheckedIOException(e);
         }
         return out.toByteArray();
+    }
+
+    /** The length of each manifest of a list, by its path. */
+    public static Map<String, Long> decodeList(byte[] list) {
+        Map<String, Long> lengths = new LinkedHashMap<>();
+        try (CloseableIterable<StructLike> rows = InternalData.read(FileFormat.AVRO, new InMemoryInputFile(list))
+                .project(new org.apache.iceberg.Schema(ManifestFile.PATH, ManifestFile.LENGTH))
+                .build()) {
+            rows.forEach(row -> lengths.put(row.get(0, String.class), row.get(1, Long.class)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return lengths;
     }
 
     public Stored storedAt(String path, long length) {
@@ -115,17 +134,26 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
         return new Stored(row);
     }
 
+    /** Polars fails on a filter if they are absent. */
+    private org.apache.iceberg.DataFile withEmptyStatistics(ContentFile<?> file) {
+        return DataFiles.builder(spec)
+                .copy((org.apache.iceberg.DataFile) file)
+                .withMetrics(new Metrics(file.recordCount(), null, null, Map.of(), null, Map.of(), Map.of()))
+                .build();
+    }
+
     private boolean holdsDeletes() {
         return entries.getFirst().file instanceof DeleteFile;
     }
 
-    private <F extends ContentFile<F>> void writeEntries(ManifestWriter<F> manifest, Class<F> kind) {
+    private <F extends ContentFile<F>> void writeEntries(
+            ManifestWriter<F> manifest, Function<ContentFile<?>, F> listed) {
         try (manifest) {
             for (Entry entry : entries) {
                 if (added) {
-                    manifest.add(kind.cast(entry.file), entry.sequenceNumber);
+                    manifest.add(listed.apply(entry.file), entry.sequenceNumber);
                 } else {
-                    manifest.existing(kind.cast(entry.file), snapshotId, entry.sequenceNumber, entry.sequenceNumber);
+                    manifest.existing(listed.apply(entry.file), snapshotId, entry.sequenceNumber, entry.sequenceNumber);
                 }
             }
         } catch (IOException e) {

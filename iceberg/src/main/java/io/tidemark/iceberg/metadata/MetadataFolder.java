@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.metadata;
 
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.store.ObjectInfo;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -29,18 +31,53 @@ import org.roaringbitmap.RoaringBitmap;
 public final class MetadataFolder {
     private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
 
+    private static final String MANIFEST = "manifest-";
+
     private record SizeOf(OwnObject origin) implements CacheKey {}
 
     private final ObjectStore store;
     private final ReadCache cache;
     private final String folder;
     private final IcebergView view;
+    private final boolean mending;
 
     public MetadataFolder(ObjectStore store, ReadCache cache, String folder, IcebergView view) {
+        this(store, cache, folder, view, false);
+    }
+
+    private MetadataFolder(ObjectStore store, ReadCache cache, String folder, IcebergView view, boolean mending) {
+        this.mending = mending;
         this.store = store;
         this.cache = cache;
         this.folder = folder;
         this.view = view;
+    }
+
+    /** The same folder, but it writes lists again, and the manifests that are damaged or missing. */
+    public MetadataFolder mending() {
+        return new MetadataFolder(store, cache, folder, view, true);
+    }
+
+    public boolean isMending() {
+        return mending;
+    }
+
+    /** The bytes of one of its manifests or lists, unless that is damaged or missing. */
+    public Optional<byte[]> readIntact(String path) {
+        try {
+            return Optional.of(store.get(folder + nameOf(path))).filter(AvroSeal::isIntact);
+        } catch (DamagedObjectException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** A list also names manifests that are not meant to exist. */
+    public static boolean isStoredManifest(String path) {
+        return nameOf(path).startsWith(MANIFEST);
+    }
+
+    private static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 
     /** Clients cache it by its path, and after a restore the same file id and count can stand for other rows. */
@@ -82,14 +119,20 @@ public final class MetadataFolder {
                                 entry.sequenceNumber(),
                                 entry.file().fileSizeInBytes(),
                                 entry.file().recordCount())));
-        String name = "manifest-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
-        return manifest.storedAt(path(name), ensure(name, manifest::encode));
+        String name = MANIFEST + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
+        Supplier<byte[]> sealed = () -> AvroSeal.sealed(manifest.encode());
+        return manifest.storedAt(path(name), mending ? mend(name, sealed) : ensure(name, sealed));
     }
 
     /** Returns the list's path. The manifests are asked for only if the list does not exist yet. */
     public String manifestList(String name, Supplier<List<Manifest.Stored>> manifests) {
         String stored = forThisAddress(name);
-        ensure(stored, () -> Manifest.encodeList(manifests.get()));
+        Supplier<byte[]> sealed = () -> AvroSeal.sealed(Manifest.encodeList(manifests.get()));
+        if (mending) {
+            replace(stored, sealed.get());
+        } else {
+            ensure(stored, sealed);
+        }
         return path(stored);
     }
 
@@ -121,6 +164,22 @@ public final class MetadataFolder {
                 _ -> location.length());
     }
 
+    private long mend(String name, Supplier<byte[]> content) {
+        return readIntact(name).map(bytes -> noteSize(name, bytes)).orElseGet(() -> replace(name, content.get()));
+    }
+
+    /** Every write of a name has the same content, so one that lands late does no harm. */
+    private long replace(String name, byte[] bytes) {
+        store.put(folder + name, bytes);
+        return noteSize(name, bytes);
+    }
+
+    private long noteSize(String name, byte[] bytes) {
+        String location = folder + name;
+        cache.put(new SizeOf(new OwnObject(location)), (long) bytes.length, location.length());
+        return bytes.length;
+    }
+
     private long write(String location, byte[] bytes) {
         // Another server's copy has the same content, but not always the same bytes.
         return store.putIfAbsent(location, bytes)
@@ -130,7 +189,7 @@ public final class MetadataFolder {
                         .size();
     }
 
-    private static String digest(byte[] content) {
+    static String digest(byte[] content) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content), 0, 16);
         } catch (NoSuchAlgorithmException e) {

@@ -7,9 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
 
-/** What the client of a load may read from the store, and so what must be written for it. */
-public record Audience(Manifests manifests, History history) {
-    public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ);
+/**
+ * What the client of a load may read from the store, and so what must be written for it.
+ *
+ * @param python whether it needs {@link PythonGuards}
+ */
+public record Audience(Manifests manifests, History history, boolean python) {
+    public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ, false);
 
     private static final int LISTED_SNAPSHOTS = 100;
 

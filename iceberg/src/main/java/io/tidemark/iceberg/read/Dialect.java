@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -28,13 +29,28 @@ public enum Dialect {
     JAVA,
 
     /** Wants dates and times as numbers, against the protocol, and takes some values of paths for null. */
-    PYICEBERG_0_11;
+    PYICEBERG_0_11,
+
+    /** Reads only manifests, and takes those values for null too. */
+    EARLIER_PYICEBERG;
 
     private static final Set<TypeID> UNSAFE_TO_SKIP_BY = Set.of(TypeID.UUID, TypeID.FLOAT, TypeID.DOUBLE);
 
     /** Whether the client must let the server plan even if it has manifests, since only a plan can be refused. */
     public boolean needsPlans() {
         return this == PYICEBERG_0_11;
+    }
+
+    public boolean isPython() {
+        return this == PYICEBERG_0_11 || this == EARLIER_PYICEBERG;
+    }
+
+    /** The request as the server can plan it. */
+    JsonNode understand(JsonNode request, org.apache.iceberg.Schema schema) {
+        if (this == STANDARD || !(request instanceof ObjectNode sent) || !sent.hasNonNull("filter")) {
+            return request;
+        }
+        return sent.deepCopy().set("filter", new InfiniteLiterals(schema).replacedIn(sent.get("filter")));
     }
 
     /** Whether the client may skip a file, or a test of its rows, by the partition that a plan gives it. */

@@ -10,6 +10,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -34,6 +36,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
@@ -53,6 +56,12 @@ public final class FollowedTable {
 
     private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
 
+    private static final List<String> PLACES_TO_WRITE = List.of(
+            TableProperties.WRITE_DATA_LOCATION,
+            TableProperties.WRITE_METADATA_LOCATION,
+            "write.object-storage.path",
+            "write.folder-storage.path");
+
     /** Marks a request that named no snapshot, whose client may have loaded the table at any time. */
     private static final String ANY_SCHEMA = "any-schema";
 
@@ -63,8 +72,11 @@ public final class FollowedTable {
     private final IcebergSources sources;
     private final TableState state;
     private final TableMetadata metadata;
+    private final String incoming;
 
-    private FollowedTable(Server server, IcebergSources sources, TableState state, Following following) {
+    private FollowedTable(
+            Server server, IcebergSources sources, TableState state, Following following, String incoming) {
+        this.incoming = incoming;
         this.server = server;
         this.sources = sources;
         this.state = state;
@@ -79,7 +91,12 @@ public final class FollowedTable {
         }
         TableState state = server.table(name);
         return Optional.ofNullable(state.following())
-                .map(following -> new FollowedTable(server, sources, state, following));
+                .map(following -> new FollowedTable(
+                        server,
+                        sources,
+                        state,
+                        following,
+                        IcebergPaths.of(context.store(), state.paths().incoming())));
     }
 
     /** As {@code invalid}, because a client repeats a commit that was {@code refused}. */
@@ -98,15 +115,24 @@ public final class FollowedTable {
         }
     }
 
+    /** A client that drops, cleans or writes to this table by itself must not touch the source's files. */
     public JsonNode metadata() {
-        return Json.parse(TableMetadataParser.toJson(metadata));
+        ObjectNode json = (ObjectNode) Json.parse(TableMetadataParser.toJson(metadata));
+        // Not by properties, which users copy to other tables.
+        json.put("location", incoming)
+                .withObjectProperty("properties")
+                .put(TableProperties.GC_ENABLED, "false")
+                .remove(PLACES_TO_WRITE);
+        HiddenPartitions.addSpec(json, metadata);
+        return json;
     }
 
     public @Nullable String metadataLocation() {
         return metadata.metadataFileLocation();
     }
 
-    public ObjectNode plan(JsonNode request, Planning planning) {
+    public ObjectNode plan(JsonNode sent, Planning planning) {
+        JsonNode request = planning.dialect().understand(sent, metadata.schema());
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
@@ -177,7 +203,7 @@ public final class FollowedTable {
         if (tasks.size() <= most
                 || shares > Integer.MAX_VALUE
                 || tasks.getFirst().copied()) {
-            new MisreadPartitions(planning, sources, metadata, new PlanRequest(token))
+            new MisreadPartitions(planning, sources, metadata, new PlanRequest(token), hiddenFrom(dialect, token))
                     .refuse(tasks.stream()
                             .filter(task -> !task.copied())
                             .map(Planned::file)
@@ -199,25 +225,39 @@ public final class FollowedTable {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
         JsonNode residual = dialect.residual(metadata.schema(), request);
+        HiddenPartitions hidden = hiddenFrom(dialect, request);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (Planned task : tasks) {
             ObjectNode one = described.addObject();
-            one.set(
-                    "data-file",
-                    dialect.toJson(task.file(), metadata.spec(task.file().specId())));
+            one.set("data-file", toJson(task.file(), dialect, hidden));
             one.set("residual-filter", residual);
             for (DeleteFile deletes : task.deletes()) {
                 one.withArray("delete-file-references")
                         .add(deleteNumbers.computeIfAbsent(deletes.location() + "@" + deletes.contentOffset(), _ -> {
                             return page.withArray("delete-files")
-                                            .add(dialect.toJson(
-                                                    deletes.copyWithoutStats(), metadata.spec(deletes.specId())))
+                                            .add(toJson(deletes.copyWithoutStats(), dialect, hidden))
                                             .size()
                                     - 1;
                         }));
             }
         }
         return page;
+    }
+
+    private JsonNode toJson(ContentFile<?> file, Dialect dialect, HiddenPartitions hidden) {
+        return hidden.describe(file, dialect.toJson(file, metadata.spec(file.specId())));
+    }
+
+    /** A client that names no snapshot reads by the names that its specs have. */
+    private HiddenPartitions hiddenFrom(Dialect dialect, JsonNode token) {
+        return HiddenPartitions.of(
+                dialect,
+                metadata,
+                token.path(ANY_SCHEMA).asBoolean()
+                        ? List.of()
+                        : IndexedSnapshot.schemasSince(
+                                metadata, token.path("snapshot-id").asLong()),
+                filterOf(token));
     }
 
     private List<Planned> tasks(JsonNode request, Planning planning, Predicate<String> inShare) {

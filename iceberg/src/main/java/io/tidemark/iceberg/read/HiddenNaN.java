@@ -14,8 +14,7 @@ final class HiddenNaN {
     }
 
     static boolean misleads(JsonNode filter, String quirk) {
-        return filter.findValues("term").stream()
-                .map(term -> (term.isObject() ? term.path("term") : term).asText())
+        return PlanRequest.namesIn(filter)
                 .anyMatch(path -> quotes(quirk.toLowerCase(Locale.ROOT), path.toLowerCase(Locale.ROOT)));
     }
 

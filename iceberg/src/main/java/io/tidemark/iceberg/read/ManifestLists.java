@@ -5,10 +5,12 @@ import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -23,24 +25,43 @@ final class ManifestLists {
     private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
     private static final String NO_ADDED = "no-manifests-here--set-the-catalog-option-warehouse-to-streams.avro";
     private static final String MISREAD = "some-files-would-be-misread--run-tidemark-compact--purge.avro";
+    private static final String MISREAD_FOR_GOOD =
+            "this-snapshot-has-files-that-would-be-misread--read-the-current-one-and-start-streams-after-that.avro";
     private static final long NO_SNAPSHOT = 0;
 
-    private final CatalogTable table;
-    private final Snapshot snapshot;
-    private final SnapshotFiles files;
-    private final MetadataFolder folder;
-    private final boolean deletes;
-
-    /** @param deletes as {@link #mayHaveDeletes} says */
-    ManifestLists(NodeContext context, CatalogTable table, Snapshot snapshot, boolean deletes) {
-        this.table = table;
-        this.snapshot = snapshot;
-        this.files = new SnapshotFiles(context, table, snapshot);
-        this.folder = SnapshotFiles.folderOf(context, table, snapshot.timeMillis());
-        this.deletes = deletes;
+    /**
+     * What the lists of one load have in common.
+     *
+     * @param rewritten the files that readers would misread, and that only earlier snapshots still have
+     */
+    record Load(boolean deletes, boolean python, List<DataFile> rewritten) {
+        static Load of(TableState state, Audience audience) {
+            return new Load(
+                    mayHaveDeletes(state),
+                    audience.python(),
+                    state.files().byId().values().stream()
+                            .filter(file -> file.source().binding().quirk() != null && !file.visibleAt(state.instant()))
+                            .toList());
+        }
     }
 
-    static boolean mayHaveDeletes(TableState state) {
+    private final NodeContext context;
+    private final CatalogTable table;
+    private final Snapshot snapshot;
+    private final MetadataFolder folder;
+    private final Load load;
+    private final boolean pastMending;
+
+    ManifestLists(NodeContext context, CatalogTable table, Snapshot snapshot, Load load) {
+        this.context = context;
+        this.table = table;
+        this.snapshot = snapshot;
+        this.folder = SnapshotFiles.folderOf(context, table, snapshot.timeMillis());
+        this.load = load;
+        this.pastMending = load.rewritten.stream().anyMatch(file -> file.visibleAt(snapshot.instant()));
+    }
+
+    private static boolean mayHaveDeletes(TableState state) {
         return state.schema().keyed()
                 || state.files().byId().values().stream()
                         .anyMatch(file -> state.tail().mayHaveDeletes(file, state.instant()));
@@ -52,10 +73,10 @@ final class ManifestLists {
                 .filter(file -> file.visibleAt(snapshot.instant()))
                 .findFirst()
                 .map(file -> partial("unsound-" + file.id(), HandedFiles.manifestNameFor(file), unsound))
-                .orElseGet(() -> folder.manifestList(nameOf("files"), () -> {
+                .orElseGet(() -> list(nameOf("files"), files -> {
                     List<DataFile> all =
                             table.state().filesAt(snapshot.instant()).toList();
-                    return files.anyMisread(all) ? addedAnd(MISREAD) : files.manifestsOf(all, true);
+                    return files.anyMisread(all) ? addedAnd(files, misread()) : files.manifestsOf(all, true);
                 }));
     }
 
@@ -66,30 +87,45 @@ final class ManifestLists {
 
     /** No files. One list serves all snapshots, but for those from which an incremental reader would take rows. */
     String placeholder(boolean readIncrementally, boolean current) {
-        if (!readIncrementally || !Lineage.isAppend(table.state(), snapshot)) {
-            return folder.manifestList(
-                    prefix() + "planned-on-the-server.avro", () -> missing(NO_MANIFESTS, NO_SNAPSHOT));
+        if (!readIncrementally || !Lineage.givesRows(table.state(), snapshot)) {
+            return list(prefix() + "planned-on-the-server.avro", _ -> missing(NO_MANIFESTS, NO_SNAPSHOT));
         }
         // Only the current one must exist, for writers.
-        return current
-                ? folder.manifestList(nameOf("planned"), () -> missing(NO_MANIFESTS, snapshot.id()))
-                : folder.path(NO_ADDED);
+        return current ? list(nameOf("planned"), _ -> missing(NO_MANIFESTS, snapshot.id())) : folder.path(NO_ADDED);
     }
 
     private String partial(String kind, String reason, List<DataFile> unsound) {
         return unsound.stream()
                 .filter(file -> file.addedAt() == snapshot.instant())
                 .findFirst()
-                .map(file -> folder.manifestList(
+                .map(file -> list(
                         nameOf("added-unsound-" + file.id()),
-                        () -> missing(HandedFiles.manifestNameFor(file), snapshot.id())))
-                .orElseGet(() -> folder.manifestList(nameOf(kind), () -> addedAnd(reason)));
+                        _ -> missing(HandedFiles.manifestNameFor(file), snapshot.id())))
+                .orElseGet(() -> list(nameOf(kind), files -> addedAnd(files, reason)));
     }
 
-    private List<Manifest.Stored> addedAnd(String reason) {
+    private String list(String name, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
+        String path = write(folder, name, manifests);
+        boolean current = snapshot.instant() == table.snapshots().lastKey();
+        return new ListCheck(context, table.state().paths(), folder, current).passes(path)
+                ? path
+                : write(folder.mending(), name, manifests);
+    }
+
+    private String write(MetadataFolder into, String name, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
+        return into.manifestList(
+                name, () -> manifests.apply(new SnapshotFiles(context, table, snapshot, into, load.python)));
+    }
+
+    /** A purge makes a new snapshot, and changes none that a stream has yet to pass. */
+    private String misread() {
+        return pastMending ? MISREAD_FOR_GOOD : MISREAD;
+    }
+
+    private List<Manifest.Stored> addedAnd(SnapshotFiles files, String reason) {
         List<DataFile> added = List.copyOf(table.state().files().addedAt(snapshot.instant()));
         if (files.anyMisread(added)) {
-            return missing(MISREAD, snapshot.id());
+            return missing(misread(), snapshot.id());
         }
         // The changelog of an overwrite would take the added files for all that changed.
         long owner = Lineage.isAppend(table.state(), snapshot) ? NO_SNAPSHOT : snapshot.id();
@@ -101,7 +137,7 @@ final class ManifestLists {
         String path = folder.path(reason);
         org.apache.iceberg.DataFile data = table.iceberg().dataFile(path, 1, 1, Map.of());
         List<Manifest.Entry> entries = new ArrayList<>(List.of(new Manifest.Entry(data, 1)));
-        if (deletes) {
+        if (load.deletes) {
             entries.add(new Manifest.Entry(table.iceberg().deleteFile(data, path, 1, 1), 1));
         }
         return Manifest.of(entries, table.iceberg(), snapshotId, true).stream()
@@ -110,11 +146,15 @@ final class ManifestLists {
     }
 
     private String nameOf(String kind) {
-        return prefix() + kind + "-" + snapshot.id() + ".avro";
+        // An id that is an instant comes again after a restore.
+        long id = snapshot.id() == snapshot.instant()
+                ? SnapshotIds.fingerprintAt(table.state(), snapshot.instant())
+                : snapshot.id();
+        return prefix() + (load.python ? "python-" : "") + (pastMending ? "past-" : "") + kind + "-" + id + ".avro";
     }
 
     /** Lists that releases up to 0.3.0 wrote let some readers pass, so these have other names. */
     private String prefix() {
-        return deletes ? "list-with-deletes-" : "list-";
+        return load.deletes ? "list-with-deletes-" : "list-";
     }
 }

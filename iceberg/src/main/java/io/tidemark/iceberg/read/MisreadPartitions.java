@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.iceberg.follow.IcebergSources;
 import java.util.ArrayList;
@@ -7,22 +8,34 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** Refuses a plan of a followed table if its client would misread a value that is only in a file's partition. */
-record MisreadPartitions(Planning planning, IcebergSources sources, TableMetadata metadata, PlanRequest request) {
+record MisreadPartitions(
+        Planning planning,
+        IcebergSources sources,
+        TableMetadata metadata,
+        PlanRequest request,
+        HiddenPartitions hidden) {
     private static final int PARALLEL_READS = 32;
 
     private record Doubt(String path, NestedField column, Object value) {}
 
     /** Only its footer says whether a file has a column, so that is read only where the answer matters. */
     void refuse(List<DataFile> files) {
-        List<Doubt> doubts = planning.dialect().needsPlans()
-                ? files.stream().flatMap(file -> doubtsOf(file).stream()).toList()
-                : List.of();
+        if (files.stream().anyMatch(hidden::has)
+                && (request.names(MetadataColumns.PARTITION_COLUMN_NAME)
+                        || request.names(MetadataColumns.SPEC_ID.name()))) {
+            throw withoutPartition("its _partition and _spec_id");
+        }
+        List<Doubt> doubts = files.stream()
+                .filter(file -> planning.dialect().needsPlans() || hidden.has(file))
+                .flatMap(file -> doubtsOf(file).stream())
+                .toList();
         if (doubts.isEmpty()) {
             return;
         }
@@ -31,11 +44,21 @@ record MisreadPartitions(Planning planning, IcebergSources sources, TableMetadat
             List<FileField> fields =
                     planning.context().parquet().fieldsOf(sources.io().locate(doubt.path));
             if (!held.apply(fields).contains(doubt.column.fieldId())) {
+                if (planning.dialect() == Dialect.JAVA) {
+                    throw withoutPartition(doubt.column.name() + ", which " + doubt.path + " lacks,");
+                }
                 String text = Transforms.identity().toHumanString(doubt.column.type(), doubt.value);
                 throw Dialect.misreadPath(doubt.column.name(), doubt.value, text, doubt.path);
             }
             return doubt;
         });
+    }
+
+    private static RuntimeException withoutPartition(String lost) {
+        return ErrorCode.INVALID.error(
+                "Cannot plan for Iceberg Java with a partition of NaN or infinity, or a filter on a name that has changed: "
+                        + lost
+                        + " would be lost. Read it through a catalog with warehouse=manifests, or from the source.");
     }
 
     private List<Doubt> doubtsOf(DataFile file) {
@@ -45,7 +68,7 @@ record MisreadPartitions(Planning planning, IcebergSources sources, TableMetadat
             if (field.transform().isIdentity()
                     && metadata.schema().asStruct().field(field.sourceId()) instanceof NestedField column
                     && file.partition().get(i, Object.class) instanceof Object value
-                    && planning.dialect().misreadsIfOnlyInPath(column.name(), value, request)) {
+                    && (hidden.has(file) || planning.dialect().misreadsIfOnlyInPath(column.name(), value, request))) {
                 doubts.add(new Doubt(file.location(), column, value));
             }
         }

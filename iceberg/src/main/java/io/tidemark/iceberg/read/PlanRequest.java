@@ -17,6 +17,11 @@ record PlanRequest(JsonNode json) {
                         .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(column));
     }
 
+    /** For a metadata column, which no wildcard selects. */
+    boolean names(String column) {
+        return json.path("select").valueStream().anyMatch(name -> name.asText().startsWith(column));
+    }
+
     boolean filtersOn(Column column) {
         return filtersOn(column.name());
     }
@@ -28,6 +33,20 @@ record PlanRequest(JsonNode json) {
     boolean hasRangeOn(Column column) {
         return operationsOn(column.name())
                 .anyMatch(operation -> operation.startsWith("lt") || operation.startsWith("gt"));
+    }
+
+    boolean testsNotNull(Column column) {
+        return operationsOn(column.name()).anyMatch("not-null"::equals);
+    }
+
+    static Stream<JsonNode> literalsOf(JsonNode predicate) {
+        return Stream.concat(
+                Stream.ofNullable(predicate.get("value")),
+                predicate.path("values").valueStream());
+    }
+
+    static Stream<String> namesIn(JsonNode filter) {
+        return filter.findValues("term").stream().map(term -> (term.isObject() ? term.path("term") : term).asText());
     }
 
     private Stream<String> operationsOn(String column) {

@@ -45,7 +45,8 @@ public final class ScanPlanner {
         this.earlySettling = planning.earlySettling();
     }
 
-    public ObjectNode plan(CatalogTable table, JsonNode request) {
+    public ObjectNode plan(CatalogTable table, JsonNode sent) {
+        JsonNode request = dialect.understand(sent, table.iceberg().icebergSchema());
         if (INCREMENTAL.stream().anyMatch(request::hasNonNull)) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
@@ -69,8 +70,10 @@ public final class ScanPlanner {
         if (selection == null || selection.rows() > Selection.FEW_ROWS) {
             earlySettling.afterLargePlan(table.state());
         }
+        DroppedZeros zeros = new DroppedZeros(context, table, at, dialect, request);
         if (selection != null
                 && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
+            zeros.refuseInCopies(copies);
             ObjectNode page = Json.object();
             ArrayNode tasks = page.putArray("file-scan-tasks");
             for (ParquetSource copy : copies) {
@@ -87,6 +90,7 @@ public final class ScanPlanner {
         SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot);
         ofSnapshot.refuseMisledFilter(planned, request.path("filter"));
         dialect.checkReadable(table.state().schema(), ofSnapshot.asInspectedToday(planned), request);
+        zeros.refuseInFiles(planned);
         return pageAndRest(table, snapshot, files, residual);
     }
 

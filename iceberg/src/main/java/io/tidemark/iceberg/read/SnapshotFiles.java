@@ -42,7 +42,8 @@ final class SnapshotFiles {
     private static final long CACHED_BYTES_PER_FILE = 32;
 
     /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */
-    private record BlockKey(TablePaths origin, String folder, List<Long> fileIds, long deadRows, boolean justAdded)
+    private record BlockKey(
+            TablePaths origin, String folder, List<Long> fileIds, long deadRows, boolean justAdded, boolean forPython)
             implements CacheKey {}
 
     record Described(
@@ -54,12 +55,20 @@ final class SnapshotFiles {
     private final CatalogTable table;
     private final Snapshot snapshot;
     private final MetadataFolder folder;
+    private final boolean forPython;
 
     SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot) {
+        this(context, table, snapshot, folderOf(context, table, snapshot.timeMillis()), false);
+    }
+
+    /** @param forPython whether its manifests have {@link PythonGuards} */
+    SnapshotFiles(
+            NodeContext context, CatalogTable table, Snapshot snapshot, MetadataFolder folder, boolean forPython) {
         this.context = context;
         this.table = table;
         this.snapshot = snapshot;
-        this.folder = folderOf(context, table, snapshot.timeMillis());
+        this.folder = folder;
+        this.forPython = forPython;
     }
 
     static MetadataFolder folderOf(NodeContext context, CatalogTable table, long snapshotMillis) {
@@ -104,7 +113,7 @@ final class SnapshotFiles {
     private static void refuse(ParquetSource source, String quirk) {
         throw ErrorCode.INVALID.error("Cannot hand " + source.location()
                 + " to an Iceberg reader, which would misread it: " + quirk
-                + ". Rewrite such files with `tidemark compact --purge`.");
+                + ". Rewrite such files with `tidemark compact --purge`, and read a snapshot after that.");
     }
 
     private static List<List<DataFile>> sharing(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
@@ -214,18 +223,27 @@ final class SnapshotFiles {
                 dead.values().stream()
                         .mapToLong(RoaringBitmap::getLongCardinality)
                         .sum(),
-                block.getLast().addedAt() == snapshot.instant());
-        return context.cache().get(key, () -> writeManifests(block, dead), _ -> CACHED_BYTES_PER_FILE * block.size());
+                block.getLast().addedAt() == snapshot.instant(),
+                forPython);
+        long bytes = CACHED_BYTES_PER_FILE * block.size();
+        if (folder.isMending()) {
+            context.cache().put(key, writeManifests(block, dead), bytes);
+        }
+        return context.cache().get(key, () -> writeManifests(block, dead), _ -> bytes);
     }
 
     private List<Manifest.Stored> writeManifests(List<DataFile> block, Map<Long, RoaringBitmap> dead) {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
+        PythonGuards guards = forPython ? new PythonGuards(table.iceberg(), folder, quirksOf(block.stream())) : null;
         for (Described file : describe(block, dead)) {
             long addedAt = file.source.addedAt();
             (addedAt == snapshot.instant() ? added : existing).add(new Manifest.Entry(file.data, addedAt));
             if (file.deletes != null) {
                 existing.add(new Manifest.Entry(file.deletes, addedAt));
+            }
+            if (guards != null) {
+                guards.of(file).ifPresent(guard -> existing.add(new Manifest.Entry(guard, addedAt)));
             }
         }
         return Stream.concat(

@@ -59,6 +59,12 @@ public final class TableLoader {
         }
     }
 
+    /** Whether a Java client that asked for manifests must still let the server plan, since only a plan guards it. */
+    public boolean needsPlans(Server server, String name) {
+        return new OddValues(context)
+                .misleadJava(CatalogTable.open(server, name).state());
+    }
+
     /** The metadata with manifests, {@link HandedFiles#ETAGS} and the {@link ExportInventory}. */
     public JsonNode forExport(Server server, String name) {
         CatalogTable table = CatalogTable.open(server, name);
@@ -77,13 +83,17 @@ public final class TableLoader {
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
                 .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        boolean deletes = ManifestLists.mayHaveDeletes(table.state());
-        Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, deletes);
+        ManifestLists.Load common = ManifestLists.Load.of(table.state(), audience);
+        Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, common);
         Map<Long, String> lists = writeLists(table.state(), listsOf, whole, addedOnly);
 
         MetadataFolder folder = SnapshotFiles.folderOf(
                 context, table, table.current().map(Snapshot::timeMillis).orElse(0L));
-        Lineage lineage = new Lineage(table.state(), folder, audience);
+        Lineage lineage = new Lineage(
+                table.state(),
+                folder,
+                audience,
+                snapshot -> whole.contains(snapshot) && new OwnDeletes(context, table).mayBeIn(snapshot));
         boolean incremental = audience.history() != Audience.History.NOT_READ;
         for (Snapshot snapshot : snapshots) {
             lineage.add(

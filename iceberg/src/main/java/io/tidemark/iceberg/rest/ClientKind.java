@@ -49,6 +49,7 @@ enum ClientKind {
     private static final String JAVA = "Apache Iceberg";
     private static final String PYTHON = "PyIceberg";
     private static final Pattern VERSION = Pattern.compile("(" + JAVA + "|" + PYTHON + ") ([0-9]{1,4})\\.([0-9]{1,4})");
+    private static final Pattern EARLIER_PYTHON = Pattern.compile(PYTHON + "/0\\.([0-9]|10)\\.");
 
     /** Empty leaves the choice to the client. */
     Optional<Boolean> plansOnServer() {
@@ -67,7 +68,8 @@ enum ClientKind {
             case STREAMS -> History.LONG;
             case PLANNING, FILES, UNKNOWN, MANIFESTS -> occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
         };
-        return new Audience(manifests, dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history);
+        return new Audience(
+                manifests, dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history, dialect.isPython());
     }
 
     static ClientKind ofWarehouse(String warehouse) {
@@ -83,6 +85,9 @@ enum ClientKind {
         String version = headers.getOrDefault(VERSION_HEADER, "");
         if (version.startsWith(PYTHON + " 0.11.")) {
             return Dialect.PYICEBERG_0_11;
+        }
+        if (EARLIER_PYTHON.matcher(headers.getOrDefault("user-agent", "")).lookingAt()) {
+            return Dialect.EARLIER_PYICEBERG;
         }
         return version.startsWith(JAVA) ? Dialect.JAVA : Dialect.STANDARD;
     }

@@ -313,7 +313,11 @@ public final class IcebergCatalog {
             earlySettling.beforeLoad(table);
         }
         TableLoader.Loaded loaded = loader.load(server, table, call.client.audience(call.dialect, occasion));
-        return loaded(loaded.metadata(), loaded.location(), call.client);
+        boolean needsPlans = call.client == ClientKind.MANIFESTS
+                && call.dialect == Dialect.JAVA
+                && occasion == Occasion.OPEN
+                && loader.needsPlans(server, table);
+        return loaded(loaded.metadata(), loaded.location(), needsPlans ? ClientKind.PLANNING : call.client);
     }
 
     private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {

@@ -25,6 +25,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.CatalogHandlers;
+import org.apache.iceberg.rest.RESTCatalogProperties.SnapshotMode;
 import org.apache.iceberg.rest.RESTSerializers;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -54,6 +55,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
+    private volatile boolean awayForFullLoads;
 
     /** The catalog's own files go into the folder, and the tables' data and manifests into the warehouse. */
     public RestCatalogServer(Path folder, String warehouse) throws IOException {
@@ -103,6 +105,11 @@ public final class RestCatalogServer implements AutoCloseable {
         awayForFollowers = away;
     }
 
+    /** Followers then get a table only with the snapshots that its branches and tags name. */
+    public void setAwayForFullLoads(boolean away) {
+        awayForFullLoads = away;
+    }
+
     public void forbidToFollowers(String table) {
         forbiddenEnding = "/" + table;
     }
@@ -134,7 +141,10 @@ public final class RestCatalogServer implements AutoCloseable {
                     fail(exchange, 403, new IllegalStateException("The grant is revoked"));
                     return;
                 }
-                if (awayForFollowers) {
+                if (awayForFollowers
+                        || (awayForFullLoads
+                                && TABLE.matcher(path).matches()
+                                && modeOf(exchange) == SnapshotMode.ALL)) {
                     fail(exchange, 503, new IllegalStateException("The catalog is away"));
                     return;
                 }
@@ -161,9 +171,7 @@ public final class RestCatalogServer implements AutoCloseable {
                     CatalogHandlers.updateTable(
                             catalog, id, JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class));
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
-                default ->
-                    CatalogHandlers.loadTable(
-                            catalog, id, org.apache.iceberg.rest.RESTCatalogProperties.SnapshotMode.ALL);
+                default -> CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
             };
         }
         return switch (exchange.getRequestMethod() + " " + path) {
@@ -181,6 +189,10 @@ public final class RestCatalogServer implements AutoCloseable {
                 yield Map.of();
             }
         };
+    }
+
+    private static SnapshotMode modeOf(HttpExchange exchange) {
+        return "snapshots=refs".equals(exchange.getRequestURI().getQuery()) ? SnapshotMode.REFS : SnapshotMode.ALL;
     }
 
     private static void fail(HttpExchange exchange, int status, RuntimeException e) throws IOException {

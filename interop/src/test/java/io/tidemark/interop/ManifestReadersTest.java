@@ -1,0 +1,257 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.format.schema.ColumnDefinition;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What Iceberg Java would get wrong where no plan stands between it and the files. */
+class ManifestReadersTest extends WithJavaCatalog {
+    private static final String LOW_UUID = "10101010-1010-1010-1010-101010101010";
+
+    private static RESTCatalog manifests;
+
+    @BeforeAll
+    static void connect() {
+        manifests = StockClients.connect(cluster.url(0), Map.of("warehouse", "manifests"));
+    }
+
+    @AfterAll
+    static void disconnect() throws IOException {
+        manifests.close();
+    }
+
+    @Test
+    void aDamagedListOrManifestIsWrittenAgain() throws IOException {
+        var own = cluster.client.createTable(
+                "cut", List.of(new ColumnDefinition("id", "long", true)), List.of("id"), null);
+        own.writer().write("a", List.of(new Object[] {1L}, new Object[] {2L})).instantOrThrow();
+        own.writer().write("b", List.of(new Object[] {2L}, new Object[] {3L})).instantOrThrow();
+        Table table = load("cut");
+        List<String> paths = new ArrayList<>(List.of(table.currentSnapshot().manifestListLocation()));
+        table.currentSnapshot().allManifests(table.io()).forEach(manifest -> paths.add(manifest.path()));
+        assertThat(paths).hasSize(4);
+        List<UnaryOperator<byte[]>> damages =
+                List.of(bytes -> Arrays.copyOf(bytes, bytes.length - 20), ManifestReadersTest::headerOf, bytes -> {
+                    bytes[bytes.length - 30] ^= 1;
+                    return bytes;
+                });
+        for (String path : paths) {
+            for (UnaryOperator<byte[]> damage : damages) {
+                Path file = Path.of(path.replaceFirst("^file://", ""));
+                Files.write(file, damage.apply(Files.readAllBytes(file)));
+                assertThat(firstColumn(IcebergGenerics.read(load("cut")))).containsExactlyInAnyOrder(1L, 2L, 3L);
+            }
+        }
+    }
+
+    /** A valid file with no records. */
+    private static byte[] headerOf(byte[] avro) {
+        int end = 16;
+        while (!Arrays.equals(avro, end - 16, end, avro, avro.length - 16, avro.length)) {
+            end++;
+        }
+        return Arrays.copyOf(avro, end);
+    }
+
+    @Test
+    void aTableWithAFileThatWouldBeMisreadIsPlannedOnTheServer() throws Exception {
+        take("ordinary", "double", "optional double v;", row -> row.append("v", 0.0));
+        take("zero", "double", "optional double v;", row -> row.append("v", -0.0));
+        take("nan", "float", "optional float v;", row -> row.append("v", Float.NaN));
+        takeUuids("uuids");
+        assertThat(load("ordinary").newScan().getClass().getSimpleName()).isEqualTo("DataTableScan");
+        for (String name : List.of("zero", "nan", "uuids")) {
+            assertThat(load(name).newScan().getClass().getSimpleName()).isEqualTo("RESTTableScan");
+        }
+        assertThat(firstColumn(IcebergGenerics.read(load("uuids")).where(Expressions.equal("v", LOW_UUID))))
+                .hasSize(1);
+        assertThatThrownBy(() -> exportInPlace("uuids")).hasMessageContaining("bounds of its UUIDs");
+        assertThat(exportInPlace("ordinary")).contains("Exported 1 row");
+    }
+
+    @Test
+    void columnsInAnotherOrderAreNotSwapped() throws Exception {
+        cluster.client.createTable(
+                "swapped",
+                List.of(new ColumnDefinition("a", "long", false), new ColumnDefinition("b", "long", false)),
+                List.of(),
+                null);
+        commit(
+                "swapped",
+                "optional int64 b; optional int64 a;",
+                List.of(row -> row.append("b", 2L).append("a", 1L)));
+        assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(load("swapped"))))
+                .hasMessageContaining("taken by position");
+        assertThatThrownBy(() -> exportInPlace("swapped")).hasMessageContaining("by position");
+    }
+
+    @Test
+    void aPlanLikeFlinksIsRefusedIfItsFilterWouldDropANegativeZero() throws IOException {
+        var own = cluster.client.createTable(
+                "balances",
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("v", "double", false)),
+                List.of("id"),
+                null);
+        own.writer()
+                .write("a", List.of(new Object[] {1L, -0.0}, new Object[] {2L, 0.0}))
+                .instantOrThrow();
+        Expression atLeastZero = Expressions.greaterThanOrEqual("v", 0);
+        for (Expression filter : List.of(atLeastZero, Expressions.equal("v", 0.0), Expressions.in("v", 0, 5))) {
+            assertThatThrownBy(() -> planLikeFlink(filter)).hasMessageContaining("-0.0");
+        }
+        assertThat(planLikeFlink(Expressions.greaterThan("v", 0))).hasSize(1);
+        // Spark asks in this way, and tests the rows itself.
+        assertThat(planLikeFlink(Expressions.and(Expressions.notNull("v"), Expressions.equal("v", 0.0))))
+                .hasSize(1);
+        own.writer().delete("b", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
+        assertThat(planLikeFlink(atLeastZero)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"float", "double"})
+    void anInfiniteLiteralFindsWhatIcebergsOrderGives(String type) throws IOException {
+        List<Double> values = List.of(Double.NEGATIVE_INFINITY, 1.0, Double.POSITIVE_INFINITY, Double.NaN);
+        Function<Double, Object> typed = value -> type.equals("float") ? (Object) value.floatValue() : value;
+        cluster.client
+                .createTable(type, List.of(new ColumnDefinition("v", type, true)), List.of(), null)
+                .writer()
+                .write(
+                        "a",
+                        values.stream()
+                                .map(value -> new Object[] {typed.apply(value)})
+                                .toList())
+                .instantOrThrow();
+        Table table = catalog.loadTable(TableIdentifier.of("default", type));
+        for (double infinity : List.of(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)) {
+            Object literal = typed.apply(infinity);
+            for (Expression filter : List.<Expression>of(
+                    Expressions.lessThan("v", literal),
+                    Expressions.lessThanOrEqual("v", literal),
+                    Expressions.greaterThan("v", literal),
+                    Expressions.greaterThanOrEqual("v", literal),
+                    Expressions.equal("v", literal),
+                    Expressions.notEqual("v", literal),
+                    Expressions.in("v", literal, typed.apply(1.0)),
+                    Expressions.notIn("v", literal, typed.apply(1.0)))) {
+                Evaluator own = new Evaluator(table.schema().asStruct(), filter);
+                assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))
+                        .as("%s", filter)
+                        .isEqualTo(values.stream()
+                                .map(typed)
+                                .filter(value -> own.eval(
+                                        GenericRecord.create(table.schema()).copy("v", value)))
+                                .toList());
+            }
+        }
+    }
+
+    private static Iterable<?> planLikeFlink(Expression filter) {
+        return catalog.loadTable(TableIdentifier.of("default", "balances"))
+                .newScan()
+                .caseSensitive(false)
+                .filter(filter)
+                .planFiles();
+    }
+
+    @Test
+    void aStreamIsNotToldToRunAPurgeThatHasRun() throws Exception {
+        cluster.client.createTable("millis", List.of(new ColumnDefinition("v", "timestamptz", false)), List.of(), null);
+        commit("millis", "optional int64 v (TIMESTAMP(MILLIS,true));", List.of(row -> row.append("v", 1L)));
+        long added = load("millis").currentSnapshot().snapshotId();
+        assertThatThrownBy(() -> stream("millis", added)).hasStackTraceContaining("compact--purge");
+        cluster.command("compact", "millis", "--purge");
+        assertThatThrownBy(() -> stream("millis", added)).hasStackTraceContaining("start-streams-after");
+        assertThat(firstColumn(IcebergGenerics.read(load("millis")))).hasSize(1);
+    }
+
+    private static void stream(String table, long from) throws IOException {
+        try (var tasks = load(table)
+                .newIncrementalAppendScan()
+                .fromSnapshotInclusive(from)
+                .planFiles()) {
+            tasks.forEach(_ -> {});
+        }
+    }
+
+    private static String exportInPlace(String table) throws Exception {
+        return cluster.command(
+                "export", table, folder.resolve("export-" + table).toString(), "--in-place");
+    }
+
+    private static void takeUuids(String table) throws IOException {
+        cluster.client.createTable(table, List.of(new ColumnDefinition("v", "uuid", false)), List.of(), null);
+        List<Consumer<Group>> rows = new ArrayList<>();
+        for (int each : List.of(0x10, 0xf0)) {
+            byte[] bytes = new byte[16];
+            Arrays.fill(bytes, (byte) each);
+            rows.add(row -> row.append("v", Binary.fromConstantByteArray(bytes)));
+        }
+        commit(table, "optional fixed_len_byte_array(16) v (UUID) = 1;", rows);
+    }
+
+    private static void take(String table, String type, String field, Consumer<Group> row) throws IOException {
+        cluster.client.createTable(table, List.of(new ColumnDefinition("v", type, false)), List.of(), null);
+        commit(table, field, List.of(row));
+    }
+
+    private static void commit(String table, String fields, List<Consumer<Group>> rows) throws IOException {
+        Path path = Files.createDirectories(folder.resolve("lake")).resolve(table + ".parquet");
+        MessageType type = MessageTypeParser.parseMessageType("message m { " + fields + " }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(path))
+                .withType(type)
+                .build()) {
+            for (Consumer<Group> values : rows) {
+                Group row = new SimpleGroup(type);
+                values.accept(row);
+                writer.write(row);
+            }
+        }
+        URI file = path.toUri();
+        cluster.client.post(
+                "/v1/tables/" + table + "/commits", Map.of("request_id", "file", "files", List.of(file.toString())));
+    }
+
+    private static Table load(String table) {
+        return manifests.loadTable(TableIdentifier.of("default", table));
+    }
+
+    private static List<Object> firstColumn(IcebergGenerics.ScanBuilder scan) throws IOException {
+        List<Object> values = new ArrayList<>();
+        try (var records = scan.build()) {
+            records.forEach(row -> values.add(row.get(0)));
+        }
+        return values;
+    }
+}
