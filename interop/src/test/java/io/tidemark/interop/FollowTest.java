@@ -328,6 +328,29 @@ class FollowTest {
     }
 
     @Test
+    void indexesOutliveAReplacementThatRetypesTheirColumn() {
+        create(2);
+        append(0, 10, "north");
+        follow();
+        Schema retyped = new Schema(
+                SCHEMA.findField("id"), optional(2, "code", Types.IntegerType.get()), SCHEMA.findField("region"));
+
+        lake.buildTable(TableIdentifier.of("db", name), retyped)
+                .withPartitionSpec(
+                        PartitionSpec.builderFor(retyped).identity("region").build())
+                .replaceTransaction()
+                .commitTransaction();
+        source.refresh();
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {1, 501, "south"})))
+                .commit();
+
+        assertThat(lookUp("id", 1, Read.latest())).containsExactly(List.of("1", "501", "south"));
+        index("code").awaitReady();
+        assertThat(lookUp("code", 501, Read.latest())).containsExactly(List.of("1", "501", "south"));
+    }
+
+    @Test
     void indexesOutliveRenamedAndWidenedColumns() {
         create(2);
         DataFile north = append(0, 10, "north");

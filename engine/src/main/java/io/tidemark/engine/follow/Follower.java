@@ -100,7 +100,7 @@ public final class Follower {
     }
 
     /**
-     * A data file could not be read. If the source has removed it by now, and it is gone for good, the instants that had it expire. So do those of
+     * A data file could not be read. If the source has removed it by now, and it is gone for good or has other types, the instants that had it expire. So do those of
      * all snapshots that the source has expired, since a task names only one of the files that it misses.
      */
     public void expireIfRemoved(String location) {
@@ -113,10 +113,11 @@ public final class Follower {
         SourceHead head = catchUp(PATIENCE);
         TableState state = term.state();
         long removal = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
-        if (removal == DataFile.NOT_REMOVED || !new RemovedFile(term.node().store(), state, location).isGone(head)) {
-            return;
+        if (removal != DataFile.NOT_REMOVED
+                && (new RetypedFile(term.node().parquet(), state, location).fitsNoLonger()
+                        || new RemovedFile(term.node().store(), state, location).isGone(head))) {
+            term.record(expiryBefore(Math.max(removal, afterLastExpired(state, head)), state));
         }
-        term.record(expiryBefore(Math.max(removal, afterLastExpired(state, head)), state));
     }
 
     static Cleaned expiryBefore(long oldest, TableState state) {

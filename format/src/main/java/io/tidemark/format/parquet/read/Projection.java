@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.footer.FileField;
@@ -84,7 +85,7 @@ public final class Projection {
             }
             String constant = binding.constants().get(column.id());
             if (constant != null) {
-                bound.add(new FieldReader.Constant(Values.parse(column.type(), constant)));
+                bound.add(new FieldReader.Constant(valueOf(column, constant)));
             } else if (match >= 0) {
                 bound.add(bind(column, fields.get(match), name, neverNull && column.required()));
             } else if (column.required()) {
@@ -99,6 +100,15 @@ public final class Projection {
             }
         }
         return bound;
+    }
+
+    private Object valueOf(Column column, String constant) {
+        try {
+            return Values.parse(column.type(), constant);
+        } catch (TidemarkException e) {
+            throw new DamagedObjectException(
+                    location, "its partition's value does not fit '" + column.name() + "'. " + e.getMessage(), e);
+        }
     }
 
     private int find(Column column, List<FileField> fields, String name) {
