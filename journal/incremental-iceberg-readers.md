@@ -46,7 +46,7 @@ where the p99s of 1.3 to 2.5 s were the machine's:
 | One barrier before the current snapshot | A scan with an older end passes none. |
 | **A barrier before each upsert and at the cut** | An `append` whose list does not exist. It costs no put, and doubles what a keyed table lists. |
 
-A scan of exactly one `overwrite`, with that as its inclusive start, is still empty, as on any Iceberg table. Flink's default start
+A scan of exactly one `overwrite`, with that as its inclusive start, was still empty, as on any Iceberg table ([mostly fixed since](a-scan-of-one-upsert-was-empty.md)). Flink's default start
 is such a scan, so on a keyed table it fails only at the next commit. PyIceberg 0.11 has no incremental scan and gets no barriers.
 
 A snapshot at the cut that adds the whole table would give a reader from the beginning its rows instead of an error. Its manifests

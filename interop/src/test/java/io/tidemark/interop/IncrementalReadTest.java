@@ -145,6 +145,22 @@ class IncrementalReadTest {
     }
 
     @Test
+    void aReaderThatStartsAtAnUpsertGetsItsRows() throws IOException {
+        var writer = create("upserted", List.of("id")).writer();
+        writer.write("first", rows(2)).instantOrThrow();
+        writer.write("second", rows(3)).instantOrThrow();
+        try (RESTCatalog catalog = connect("")) {
+            Table table = load(catalog, "upserted");
+            List<Long> ids = idsOfCommits(table);
+            assertThat(files(only(table, ids.getFirst()))).containsExactly(2L);
+            assertThat(files(only(table, ids.getLast()))).containsExactly(3L);
+            assertThat(SnapshotUtil.ancestorsBetween(table, ids.getLast(), ids.getFirst()))
+                    .as("for readers that then read the whole table instead")
+                    .anyMatch(snapshot -> snapshot.operation().equals("overwrite"));
+        }
+    }
+
+    @Test
     void aReaderThatStartsAtAnUpsertNeverGetsARowThatItSuperseded() throws IOException {
         create("twice", List.of("id"))
                 .writer()
@@ -249,6 +265,10 @@ class IncrementalReadTest {
         writer.write("first", rows(70_000)).instantOrThrow();
         writer.write("second", rows(1)).instantOrThrow();
         try (RESTCatalog catalog = connect("writers")) {
+            Table table = load(catalog, "large_keyed");
+            idsOfCommits(table)
+                    .forEach(id -> assertThatThrownBy(() -> files(only(table, id)))
+                            .hasStackTraceContaining("no-manifests-here"));
             Table deleteFiles = MetadataTableUtils.createMetadataTableInstance(
                     load(catalog, "large_keyed"), MetadataTableType.DELETE_FILES);
             assertThatThrownBy(() -> deleteFiles

@@ -47,10 +47,6 @@ final class Lineage {
     private boolean begun;
     private boolean cut;
 
-    Lineage(TableState state, MetadataFolder folder, Audience audience) {
-        this(state, folder, audience, _ -> true);
-    }
-
     Lineage(TableState state, MetadataFolder folder, Audience audience, Predicate<Snapshot> listsDeadRowsAsAdded) {
         this.listsDeadRowsAsAdded = listsDeadRowsAsAdded;
         this.state = state;

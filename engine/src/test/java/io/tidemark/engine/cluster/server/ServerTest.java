@@ -42,6 +42,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -291,7 +292,7 @@ class ServerTest {
         first.execute(atArrival, slowBuild("a"));
         first.execute(atArrival, setProperty("team", "parcels"));
         assertThat(first.table("t").indexes()).hasSize(1);
-        assertThat(first.table("t").header().properties()).containsOnlyKeys("owner", "team");
+        assertThat(first.table("t").header().properties()).containsOnlyKeys("owner", "team", SnapshotIds.DERIVED_FROM);
     }
 
     @Test
