@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +180,19 @@ public final class ClusterStore implements ObjectStore {
                 .stream()
                         .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
                         .toList();
+    }
+
+    @Override
+    public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
+        Map<ObjectStore, List<String>> byStore = new LinkedHashMap<>();
+        for (String folder : folders) {
+            for (ObjectStore store : folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder))) {
+                byStore.computeIfAbsent(store, unused -> new ArrayList<>()).add(folder);
+            }
+        }
+        return byStore.entrySet().stream()
+                .flatMap(own -> own.getKey().discardUnfinished(own.getValue(), doomed).stream())
+                .toList();
     }
 
     @Override

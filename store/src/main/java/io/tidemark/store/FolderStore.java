@@ -11,11 +11,13 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +180,19 @@ public final class FolderStore implements ObjectStore {
                 return true;
             });
         }
+    }
+
+    @Override
+    public List<Unfinished> discardUnfinished(List<String> below, Predicate<Unfinished> doomed) {
+        List<Unfinished> left = new ArrayList<>();
+        for (String folder : below) {
+            left.addAll(call(
+                    "list",
+                    folder,
+                    () -> new HiddenFiles(folders, doomed)
+                            .discard(root.resolve(Locations.requireFolder(folder)), folder)));
+        }
+        return left;
     }
 
     @Override

@@ -84,6 +84,11 @@ public interface ObjectStore extends AutoCloseable {
         return List.of();
     }
 
+    /** Discards some of the unfinished writes below these folders, which fails their writers. Returns the others. */
+    default List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
+        return List.of();
+    }
+
     /** The absolute URI under which other programs find an object or a folder. */
     default String uriOf(String location) {
         return location;

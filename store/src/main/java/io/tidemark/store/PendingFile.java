@@ -3,6 +3,7 @@ package io.tidemark.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,7 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * An object being written under a hidden name in its final folder.
@@ -20,6 +24,10 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class PendingFile implements AutoCloseable {
     private static final String PREFIX = ".pending-";
+    private static final Pattern WITH_TARGET = Pattern.compile(Pattern.quote(PREFIX) + "[0-9]+-(.+)-[0-9a-f]+");
+    /** Leaves room for the rest of a hidden name, also in an encrypted folder, whose names end at 143 bytes. */
+    private static final int LONGEST_TARGET_BYTES = 105;
+
     private static final Duration ABANDONED_AFTER = Duration.ofHours(6);
 
     /** A commit's sync waits for all that the disk was given before it, so large objects go there in steps. */
@@ -53,14 +61,28 @@ final class PendingFile implements AutoCloseable {
         }
         try {
             if (System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis() > ABANDONED_AFTER.toMillis()) {
-                // The rename keeps a stalled writer from linking the file between the sync and the removal.
-                Path claimed = Files.move(file, hiddenName(file), StandardCopyOption.ATOMIC_MOVE);
-                folders.sync(Objects.requireNonNull(file.getParent()));
-                Files.delete(claimed);
+                remove(folders, file);
             }
         } catch (NoSuchFileException e) {
             // Its writer or another listing removed it first.
         }
+    }
+
+    static void remove(DurableFolders folders, Path file) throws IOException {
+        try {
+            // The rename keeps a stalled writer from linking the file between the sync and the removal.
+            Path claimed = Files.move(file, hiddenName(file), StandardCopyOption.ATOMIC_MOVE);
+            folders.sync(Objects.requireNonNull(file.getParent()));
+            Files.delete(claimed);
+        } catch (NoSuchFileException e) {
+            // Its writer or another listing removed it first.
+        }
+    }
+
+    /** The name that a hidden file is to get. Those of release 0.3.0 and earlier do not tell. */
+    static Optional<String> targetOf(String hiddenName) {
+        Matcher name = WITH_TARGET.matcher(hiddenName);
+        return name.matches() ? Optional.of(name.group(1)) : Optional.empty();
     }
 
     void write(byte[] bytes, int offset, int length) throws IOException {
@@ -104,7 +126,12 @@ final class PendingFile implements AutoCloseable {
     }
 
     private static Path hiddenName(Path sibling) {
-        return sibling.resolveSibling(PREFIX + ProcessHandle.current().pid() + "-"
+        String name = sibling.getFileName().toString();
+        String target = (isNamed(name) ? targetOf(name) : Optional.of(name))
+                .filter(known -> known.getBytes(StandardCharsets.UTF_8).length <= LONGEST_TARGET_BYTES)
+                .map(known -> known + "-")
+                .orElse("");
+        return sibling.resolveSibling(PREFIX + ProcessHandle.current().pid() + "-" + target
                 + Long.toHexString(ThreadLocalRandom.current().nextLong()));
     }
 }

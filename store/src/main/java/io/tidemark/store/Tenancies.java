@@ -156,6 +156,13 @@ public final class Tenancies {
         }
 
         @Override
+        public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
+            requireNoLoss();
+            requireTenancy();
+            return inner.discardUnfinished(folders, doomed);
+        }
+
+        @Override
         public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
             requireNoLoss();
             requireTenancy();

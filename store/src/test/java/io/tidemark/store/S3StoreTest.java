@@ -54,6 +54,22 @@ class S3StoreTest extends StoreContract {
     }
 
     @Test
+    void findsAndAbortsTheUploadsOfKilledWriters() {
+        List<String> folders = List.of("tables/t/");
+        byte[] twoParts = new byte[17 << 20];
+        for (String key : List.of("tables/t/work/dead", "tables/t/work/running", "tables/other/work/dead")) {
+            store.upload(key).send(twoParts, 0, twoParts.length).join();
+        }
+
+        assertThat(store.discardUnfinished(folders, write -> write.uri().endsWith("dead")))
+                .map(Unfinished::target)
+                .containsExactly("tables/t/work/running");
+        assertThat(store.discardUnfinished(List.of("tables/"), write -> false))
+                .map(Unfinished::target)
+                .containsExactlyInAnyOrder("tables/t/work/running", "tables/other/work/dead");
+    }
+
+    @Test
     void namesAMissingBucket() {
         assertFails(ErrorCode.UNAVAILABLE, "bucket does not exist", () -> Stores.open(StoreConfig.of(at("absent"))));
     }

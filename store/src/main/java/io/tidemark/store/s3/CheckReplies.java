@@ -23,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.GetBucketVersioningRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
@@ -81,6 +82,8 @@ final class CheckReplies implements ExecutionInterceptor {
             requirePage(page.isTruncated(), page.nextKeyMarker());
             requireBelow(context.request(), page.versions().stream().map(ObjectVersion::key));
             requireBelow(context.request(), page.deleteMarkers().stream().map(DeleteMarkerEntry::key));
+        } else if (reply instanceof ListMultipartUploadsResponse page) {
+            requirePage(page.isTruncated(), page.nextKeyMarker());
         }
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
 import java.net.URI;
 import java.util.ArrayList;
@@ -179,6 +180,11 @@ public final class S3Store implements ObjectStore {
     @Override
     public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
         return new S3Versions(client, root).erase(Locations.requireFolder(folder), deletedByMillis, spared);
+    }
+
+    @Override
+    public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
+        return new S3Multiparts(client, root).discard(folders, doomed);
     }
 
     @Override

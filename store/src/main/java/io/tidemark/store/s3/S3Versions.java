@@ -124,7 +124,7 @@ record S3Versions(S3Client client, S3Address root) {
         return ObjectIdentifier.builder().key(key).versionId(version).build();
     }
 
-    private static void requireRefusal(S3Exception failure) {
+    static void requireRefusal(S3Exception failure) {
         if (failure.statusCode() != FORBIDDEN && failure.statusCode() != NOT_IMPLEMENTED) {
             throw failure;
         }

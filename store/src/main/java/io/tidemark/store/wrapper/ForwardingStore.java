@@ -5,6 +5,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
 import io.tidemark.store.health.StoreHealth;
 import java.util.List;
@@ -113,6 +114,11 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
         return inner.eraseOldVersions(folder, deletedByMillis, spared);
+    }
+
+    @Override
+    public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
+        return inner.discardUnfinished(folders, doomed);
     }
 
     @Override
