@@ -9,6 +9,7 @@ import io.tidemark.format.tail.TailIndex;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
@@ -55,7 +56,8 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
             throw ErrorCode.UNAVAILABLE.error("Over " + mostKeys + " written keys of table '" + state.name()
                     + "' wait to be settled. Check that it has workers, and repeat the request.");
         }
-        TailIndex keys = rolling.covering(after, lastWrite, tail::keysBetween);
+        TailIndex keys = (tail.keysMoved() instanceof Stamp moved ? rolling.afterMove(moved.instant()) : rolling)
+                .covering(after, lastWrite, tail::keysBetween);
         if (keys == null) {
             return null;
         }

@@ -49,6 +49,8 @@ public final class RollingTail {
     private final AtomicBoolean merging = new AtomicBoolean();
     private volatile Floor floor = new Floor(-1, 0);
     private volatile long usedNanos;
+    private RollingTail successor = this;
+    private long lastMove;
 
     /** With no limit. */
     public RollingTail(TailLoader loader, Scheduler scheduler) {
@@ -98,6 +100,20 @@ public final class RollingTail {
             }
             merge();
         }
+    }
+
+    /**
+     * A tail remembers where each commit's keys are stored, so states in which some have moved need another. A reader with an
+     * older state gets one to itself.
+     */
+    public synchronized RollingTail afterMove(long movedAt) {
+        if (movedAt > lastMove) {
+            successor.tryForget();
+            budget.shrink(successor);
+            successor = new RollingTail(loader, scheduler, budget, mostKeysOfAll);
+            lastMove = movedAt;
+        }
+        return movedAt == lastMove ? successor : new RollingTail(loader, scheduler, budget, mostKeysOfAll);
     }
 
     private void await(Extension extension) {

@@ -21,6 +21,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),
     @JsonSubTypes.Type(value = PinEnded.class, name = "pin-ended"),
     @JsonSubTypes.Type(value = KeysPacked.class, name = "keys-packed"),
+    @JsonSubTypes.Type(value = KeysMoved.class, name = "keys-moved"),
     @JsonSubTypes.Type(value = VectorsGrown.class, name = "vectors-grown"),
     @JsonSubTypes.Type(value = Settled.class, name = "settled"),
     @JsonSubTypes.Type(value = DeletesLogged.class, name = "deaths-logged"),

@@ -14,11 +14,13 @@ import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -156,6 +158,39 @@ public final class TableLog {
             Boundary raised = new Boundary(highest.generation() + 1, slot + 1);
             store.putIfAbsent(boundaryName(raised.generation()), BOUNDARY.encode(raised));
         }
+    }
+
+    /** Whether a location is that of a slot or a checkpoint that a trim through this slot deletes. */
+    public boolean isTrimmedBy(long through, String location) {
+        return location.startsWith(slots)
+                ? number(location) <= through
+                : location.startsWith(checkpoints) && slotOf(location) < through;
+    }
+
+    /** When the oldest slot that is left was stamped. */
+    public Optional<Long> oldestSlotMillis() {
+        return store.list(slots, 1).stream()
+                .flatMap(oldest ->
+                        read(number(oldest.location())).map(bytes -> decode(bytes, oldest.location())).stream())
+                .map(Batch::timeMillis)
+                .findFirst();
+    }
+
+    /**
+     * Whether every record since the oldest checkpoint is still there and passes a test, so that nothing else has happened to
+     * any state that the log holds. False too if there are more slots than the caller would read.
+     */
+    public boolean holdsOnly(Predicate<Change> test, int mostSlots) {
+        List<Long> kept = listed(slots).map(TableLog::number).toList();
+        LongSummaryStatistics checkpointed =
+                listed(checkpoints).mapToLong(TableLog::slotOf).summaryStatistics();
+        long firstSlot = kept.isEmpty() ? checkpointed.getMax() + 1 : kept.getFirst();
+        return kept.size() <= mostSlots
+                && checkpointed.getMin() >= firstSlot - 1
+                && kept.stream()
+                        .allMatch(slot -> read(slot)
+                                .map(bytes -> changes(slot, bytes).stream().allMatch(test))
+                                .orElse(false));
     }
 
     Witness witness() {

@@ -43,6 +43,12 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
         return instant == ABSENT ? OptionalLong.empty() : OptionalLong.of(instant);
     }
 
+    public long size() {
+        return buckets.values().stream()
+                .mapToLong(bucket -> bucket.length / STRIDE)
+                .sum();
+    }
+
     public boolean sharesANameWith(Receipts other) {
         return buckets.entrySet().stream().anyMatch(bucket -> {
             long[] own = bucket.getValue();

@@ -2,10 +2,12 @@ package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.core.Since;
 import io.tidemark.format.tail.PartKeys;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -14,6 +16,7 @@ import org.pcollections.TreePMap;
  *
  * @param commits by instant, those that some file is not yet settled past
  * @param foldedThrough with {@code foldedFileIds}, how far version 0.1.0 had brought the vectors of all files below that id
+ * @param keysMoved when some commits' keys last went to other objects
  */
 @JsonIgnoreProperties({"packs", "begunThrough"})
 public record Tail(
@@ -21,8 +24,9 @@ public record Tail(
         long keyCount,
         @JsonProperty("settledThrough") long foldedThrough,
         @JsonProperty("settledFileIds") long foldedFileIds,
-        DeleteLog log) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0));
+        DeleteLog log,
+        @Since(3) @Nullable Stamp keysMoved) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null);
 
     public Tail {
         log = Objects.requireNonNullElse(log, DeleteLog.empty(foldedThrough, foldedFileIds));
@@ -73,7 +77,16 @@ public record Tail(
     }
 
     public Tail withCommits(TreePMap<Long, TailCommit> all, long theirKeys) {
-        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log);
+        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log, keysMoved);
+    }
+
+    /** Leaves out the commits that have left the tail meanwhile. */
+    public Tail withMoved(List<TailCommit> moved, Stamp now) {
+        TreePMap<Long, TailCommit> all = commits;
+        for (TailCommit commit : moved) {
+            all = all.containsKey(commit.instant()) ? all.plus(commit.instant(), commit) : all;
+        }
+        return new Tail(all, keyCount, foldedThrough, foldedFileIds, log, now);
     }
 
     /** Lets go of the commits that the log no longer needs. */
@@ -86,11 +99,12 @@ public record Tail(
                 keyCount - forgotten,
                 foldedThrough,
                 foldedFileIds,
-                changed);
+                changed,
+                keysMoved);
     }
 
     public Tail folded(long through, long fileIds) {
-        return new Tail(commits, keyCount, through, fileIds, log);
+        return new Tail(commits, keyCount, through, fileIds, log, keysMoved);
     }
 
     DataFile current(DataFile file) {
