@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.format.schema.Column;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.PositionDeletes;
+import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -110,6 +114,22 @@ class StreamingWriteTest extends WithJavaCatalog {
         assertThat(index.verify().exact()).isTrue();
         cluster.client.table(name).compact();
         assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void cleanupTakesCommittedDeleteFilesWithTheirChecksums() throws IOException {
+        Table table = create(Map.of("tidemark.key", "id"));
+        DeleteFile committed = keys(table, 1, 1);
+        DeleteFile stillToCome = keys(table, 1, 2);
+        Path file = Locations.pathOf(IcebergPaths.toUri(committed.location()));
+        Path checksums = Files.writeString(file.resolveSibling("." + file.getFileName() + ".crc"), "crc");
+        delta(table).addRows(file(table, "new", 1, 2)).addDeletes(committed).commit();
+
+        cluster.client.table(name).clean(Duration.ZERO);
+
+        assertThat(List.of(file, checksums)).noneMatch(Files::exists);
+        delta(table).addDeletes(stillToCome).commit();
+        assertThat(cluster.scan(name)).containsExactly(List.of("1", "new"));
     }
 
     @Test

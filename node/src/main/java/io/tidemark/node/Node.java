@@ -2,8 +2,11 @@ package io.tidemark.node;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
@@ -27,10 +30,12 @@ import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
+import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.KnownFolder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Reserve;
 import io.tidemark.store.StoreProbe;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.CountingStore;
@@ -143,7 +148,17 @@ public final class Node implements AutoCloseable {
         if (options.role.serves()) {
             cluster.tenancies().keepRenewing();
         }
-        storeWait.until(() -> StoreProbe.check(cluster, scheduler));
+        Reserve reserve = new Reserve(cluster, scheduler);
+        storeWait.until(() -> {
+            try {
+                StoreProbe.check(cluster, scheduler);
+            } catch (TidemarkException e) {
+                if (FolderStore.isFull(e)) {
+                    reserve.drawIfFull();
+                }
+                throw e;
+            }
+        });
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
         storeWait.until(() -> new ServerDirectory(cluster).sweepTestEntries(scheduler));
@@ -203,6 +218,14 @@ public final class Node implements AutoCloseable {
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             server.warmUp();
             storeWait.until(server::start);
+            reserve.fill();
+            Lifetime serving = new Lifetime(scheduler);
+            stops.push(serving::end);
+            StagedTables staged = new StagedTables(direct, scheduler);
+            // Not at once, since its first round may have a long listing.
+            scheduler.after(
+                    Duration.ofMinutes(1),
+                    () -> serving.repeat("Cleaning staged tables", StagedTables.BETWEEN_ROUNDS, staged::round));
             onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;

@@ -2,14 +2,15 @@ package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
-import java.io.ByteArrayInputStream;
+import io.tidemark.store.FolderStore;
+import io.tidemark.timeline.change.KeysMoved;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deleted row's key, indexed value and included value leave every stored object. */
 class ErasureTest {
@@ -24,8 +27,6 @@ class ErasureTest {
     private static final String KEY = "~key-of-the-erased";
     private static final String POSTCODE = "~postcode-of-the-erased";
     private static final String NAME = "~name-of-the-erased";
-    private static final String ZSTD_MAGIC =
-            new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 
     @TempDir
     Path dir;
@@ -65,6 +66,161 @@ class ErasureTest {
         assertOthersRemain(table);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void besideABuildAndKilledWriters(boolean onRequest) throws IOException {
+        String[] settings = {"--set", "upkeep_millis=500", "--set", "clean_millis=500", "--set", "file_rows=1000"};
+        Api table = fill(
+                cluster.start("both", settings),
+                onRequest ? ", 'erase_seconds': 3600" : ", 'retain_seconds': 1, 'erase_seconds': 2");
+        table.write(IntStream.range(0, 10_000)
+                .mapToObj(i -> "x" + i + ",Q,M\n")
+                .collect(Collectors.joining("", "id,postcode,name\n", "")));
+        table.post("/indexes", "{'name': 'slow', 'columns': ['name'], 'max_rows_per_second': 100}")
+                .ok();
+        Api.eventually()
+                .until(() -> table.get("/indexes/slow").ok().get("rows_done").asLong() > 0);
+        table.post("/indexes/slow/limit", "{'max_rows_per_second': 1}").ok();
+        String id = table.get("").ok().get("id").asText();
+        cluster.stopAll();
+        try (FolderStore store = new FolderStore(cluster.store())) {
+            // Never closed, as by writers that are killed.
+            store.upload("tables/" + id + "/work/1-output.parquet").write(NAME.getBytes(StandardCharsets.UTF_8));
+            store.upload("log/" + id + "/slots/0000000000000002").write(NAME.getBytes(StandardCharsets.UTF_8));
+        }
+        Api restarted = cluster.start("both", settings).table("people");
+
+        restarted.erase("id\n" + KEY + "\n");
+
+        if (onRequest) {
+            purge(restarted).ok();
+            assertThat(holders()).isEmpty();
+        } else {
+            Api.eventually().untilAsserted(() -> assertThat(holders()).isEmpty());
+        }
+        assertThat(restarted.get("/indexes/slow").ok().get("state").asText()).isEqualTo("building");
+        restarted.post("/indexes/slow/limit", "{'max_rows_per_second': null}").ok();
+        assertThat(restarted.awaitOutcome("slow").get("state").asText()).isEqualTo("ready");
+        assertThat(restarted.lookup("slow", "{'in': ['N7', '" + NAME + "']}").column("id"))
+                .containsExactly("k7");
+        assertThat(restarted.lookup("slow", "{'equals': 'M'}").rows()).hasSize(10_000);
+    }
+
+    @Test
+    void whatAPurgeMustLeaveIsNamed() throws IOException {
+        Api table = fill(cluster.start("both"), "");
+        Path folder =
+                cluster.store().resolve("tables/" + table.get("").ok().get("id").asText());
+        List<Path> left = List.of(
+                Files.writeString(folder.resolve("work/.pending-1-ab"), NAME),
+                Files.writeString(folder.resolve("work/.copy.partial"), NAME),
+                Files.writeString(folder.resolve("stray"), NAME));
+        table.erase("id\n" + KEY + "\n");
+
+        assertThat(purge(table).ok().get("left").findValuesAsText("location"))
+                .containsAll(left.stream().map(file -> file.toUri().toString()).toList());
+        assertThat(holders()).hasSameSizeAs(left);
+    }
+
+    @Test
+    void theLogIsNamedWhileItHasTheValue() {
+        Api server = cluster.start("both", "--set", "clean_millis=200");
+        Api table = server.createTable("people", "'key': ['id'], 'retain_seconds': 1", "id long", "name string");
+        table.buildIndex("by_name", "name");
+        table.write("id,name\n1," + NAME + "\n");
+        table.erase("id\n1\n");
+        table.post("/compact", "{'purge': true}").ok();
+
+        Api.eventually()
+                .untilAsserted(() -> assertThat(reasons(table.get("/unerased"))).containsExactly("log"));
+
+        assertThat(holders()).isNotEmpty().allMatch(name -> name.startsWith("log/"));
+        assertThat(reasons(purge(table))).isEmpty();
+        assertThat(holders()).isEmpty();
+    }
+
+    @Test
+    void valuesInPaths() throws IOException {
+        Api server = cluster.start("both");
+        String person = "erased-customer";
+        StoreAudit audit = new StoreAudit(cluster, List.of(person));
+        Path orders = cluster.lake().resolve("orders");
+        Path original = parquet(server, orders.resolve("customer=" + person + "/a.parquet"), "1,a\n2,b\n");
+        parquet(server, orders.resolve("customer=other/a.parquet"), "3,c\n");
+        iceberg(
+                server,
+                "POST",
+                "/imports",
+                "{'table': 'orders', 'source': '" + orders.toUri()
+                        + "', 'format': 'parquet', 'properties': {'tidemark.key': 'id'}}");
+        Api table = server.table("orders");
+        table.erase("id\n1\n");
+        iceberg(server, "GET", "/v1/manifests/namespaces/default/tables/orders", "");
+        assertThat(audit.holders())
+                .anyMatch(name -> name.contains("/iceberg/") && name.endsWith(".avro"))
+                .anyMatch(name -> name.contains("/iceberg/") && name.endsWith(".parquet"));
+        table.erase("id\n2\n");
+        table.post("/compact", "{'purge': true}").ok();
+        iceberg(server, "GET", "/v1/manifests/namespaces/default/tables/orders", "");
+        assertThat(reasons(purge(table))).containsExactly("released");
+
+        Path away = Files.move(original, dir.resolve("away.parquet"));
+
+        assertThat(reasons(table.get("/unerased"))).containsExactly("path_values");
+        assertThat(reasons(purge(table))).isEmpty();
+        assertThat(audit.holders()).isEmpty();
+        assertThat(new StoreAudit(cluster, List.of("customer=other")).holders())
+                .as("the manifest of the current snapshot")
+                .anyMatch(name -> name.contains("/manifest-"));
+        Files.move(away, original);
+        assertThat(table.get("/unerased").ok().get("left").findValuesAsText("location"))
+                .as("a file that was only unmounted")
+                .containsExactly(original.toUri().toString());
+    }
+
+    @Test
+    void besideAFileThatCannotBeRead() throws IOException {
+        Api server = cluster.start("both", "--level-delay-seconds", "1");
+        Api table = server.createTable("people", "'key': ['id']", "id long", "name string");
+        table.post("/compact", "{}").ok();
+        Api.eventually().until(() -> table.get("").ok().get("feature_level").asInt() >= KeysMoved.FEATURE_LEVEL);
+        Path file = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n5,b\n");
+        table.importFiles(file).ok();
+        table.buildIndex("by_name", "name");
+        Path away = Files.move(file, dir.resolve("away.parquet"));
+        table.write("id,name\n2," + NAME + "\n");
+        table.write("id,name\n3,c\n");
+        table.erase("id\n2\n5\n");
+        assertThat(table.lookup("by_name", "{'equals': 'c'}").column("id")).containsExactly("3");
+
+        table.post("/compact", "{'purge': true}");
+        table.post("/clean", "{'retain_seconds': 0, 'purge': true}").ok();
+
+        assertThat(holders()).isEmpty();
+        Files.move(away, file);
+        assertThat(table.get("/rows").column("id")).containsExactlyInAnyOrder("1", "3");
+        table.post("/compact", "{}").ok();
+        assertThat(table.get("/rows").column("id")).containsExactlyInAnyOrder("1", "3");
+    }
+
+    private static Path parquet(Api server, Path file, String rows) throws IOException {
+        Api source = server.createTable("t" + Math.abs((long) file.hashCode()), "", "id long", "name string");
+        source.write("id,name\n" + rows);
+        Files.createDirectories(file.getParent());
+        return Files.write(
+                file, source.with("Accept", Api.PARQUET).get("/rows").response().body());
+    }
+
+    private static void iceberg(Api server, String method, String path, String json) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(server.url() + "/iceberg" + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')))
+                .build();
+        HttpResponse<String> reply = server.client()
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join();
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+    }
+
     private Api fill(Api server, String retention) {
         Api table = server.createTable(
                 "people", "'key': ['id']" + retention, "id string", "postcode string", "name string");
@@ -99,33 +255,15 @@ class ErasureTest {
     }
 
     private List<String> holders() {
-        return cluster.objects(".*").stream()
-                .filter(ErasureTest::holdsErased)
-                .map(file -> cluster.store().relativize(file).toString())
-                .toList();
+        return new StoreAudit(cluster, List.of(KEY, POSTCODE, NAME)).holders();
     }
 
-    private static boolean holdsErased(Path file) {
-        try {
-            return holdsErased(Files.readAllBytes(file));
-        } catch (IOException justDeleted) {
-            return false;
-        }
+    private static List<String> reasons(Api.Reply report) {
+        return report.ok().get("left").findValuesAsText("reason");
     }
 
-    /** Knows no format: it looks at the bytes, and into whatever decompresses. */
-    private static boolean holdsErased(byte[] bytes) {
-        String text = new String(bytes, StandardCharsets.ISO_8859_1);
-        for (int at = text.indexOf(ZSTD_MAGIC); at >= 0; at = text.indexOf(ZSTD_MAGIC, at + 1)) {
-            try (var frame = new com.github.luben.zstd.ZstdInputStream(
-                    new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at)))) {
-                if (holdsErased(frame.readAllBytes())) {
-                    return true;
-                }
-            } catch (ZstdException | IOException notAFrame) {
-                // Those four bytes were there by chance.
-            }
-        }
-        return text.contains(KEY) || text.contains(POSTCODE) || text.contains(NAME);
+    private static Api.Reply purge(Api table) {
+        table.post("/compact", "{'purge': true}").ok();
+        return table.post("/clean", "{'retain_seconds': 0, 'purge': true}");
     }
 }

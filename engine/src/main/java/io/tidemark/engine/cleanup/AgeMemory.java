@@ -11,7 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class AgeMemory {
     private static final int PARALLEL_NOTES = 8;
 
-    record OfTable(Sightings instants, FirstListings copiesOfRows) {}
+    /**
+     * @param clientFiles those that Iceberg clients have written and not committed
+     * @param staleBuilds by id, those whose scratch may hold entries of expired files
+     */
+    record OfTable(
+            Sightings instants, FirstListings copiesOfRows, FirstListings clientFiles, FirstListings staleBuilds) {}
 
     private final Scheduler scheduler;
     private final Map<String, OfTable> byId = new ConcurrentHashMap<>();
@@ -29,12 +34,18 @@ public final class AgeMemory {
                     TablePaths paths = new TablePaths(id);
                     // A table that was dropped meanwhile has left an empty folder, which nobody would clean again.
                     if (!node.store().list(paths.root(), 1).isEmpty()) {
-                        InstantAges.writeNote(node, paths, of(id).instants());
+                        InstantAges.writeNote(node, paths, of(id));
                     }
                 }));
     }
 
     OfTable of(String tableId) {
-        return byId.computeIfAbsent(tableId, _ -> new OfTable(new Sightings(scheduler), new FirstListings(scheduler)));
+        return byId.computeIfAbsent(
+                tableId,
+                _ -> new OfTable(
+                        new Sightings(scheduler),
+                        new FirstListings(scheduler),
+                        new FirstListings(scheduler),
+                        new FirstListings(scheduler)));
     }
 }

@@ -60,6 +60,13 @@ public final class Checkpoints {
 
     private void writeIfDue() {
         if (last == null) {
+            // Terms may all be shorter than the interval. A wrong clock at worst has the log trimmed early.
+            timeline.log()
+                    .oldestSlotMillis()
+                    .ifPresent(stamp -> lastNanos = term.scheduler().nanoTime()
+                            - Duration.ofMillis(Math.clamp(
+                                            term.scheduler().nowMillis() - stamp, 0, MOST_SECONDS_APART * 1000))
+                                    .toNanos());
             last = timeline.log().latestCheckpoint();
         }
         Checkpoint previous = last;

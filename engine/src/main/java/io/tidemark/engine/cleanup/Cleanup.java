@@ -2,23 +2,31 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.plan.PlanObjects;
+import io.tidemark.engine.receipts.ReceiptArchiver;
+import io.tidemark.format.part.UploadName;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,20 +38,29 @@ public final class Cleanup {
     private static final int FILES_PER_RECORD = 1000;
     private static final int OBJECTS_PER_REQUEST = 1000;
     private static final int PARALLEL_DELETES = 2;
+    private static final int LEAST_LISTS_PER_ROUND = 4;
+    /** Looking for a list's files may take a thousand requests, so a round takes a share of the lists. */
+    private static final int ROUNDS_PER_LIST = 12;
+
     private static final Duration LONGEST_WATCH_OF_A_COPY = Duration.ofHours(6);
 
     private final Term term;
     private final IndexJobs indexes;
-    private final AbandonedFiles abandoned;
+    private final BuildScratch builds;
     private final Listings listings;
     private final InstantAges ages;
+    private volatile long oldestOpenUpload = Long.MAX_VALUE;
 
     public Cleanup(Term term, IndexJobs indexes) {
         this.term = term;
         this.indexes = indexes;
         this.listings = new Listings(term);
         this.ages = new InstantAges(term);
-        this.abandoned = new AbandonedFiles(term.scheduler());
+        this.builds = new BuildScratch(term, ages);
+    }
+
+    public void start() {
+        ages.passOnEarly();
     }
 
     /** Objects that neither the state at an instant nor a later one names. */
@@ -53,9 +70,86 @@ public final class Cleanup {
     public Doomed mark(Retention retention, long furthestHorizon, Effort effort) {
         expire(retention, furthestHorizon, effort);
         indexes.purgeRuns(effort);
-        List<String> incoming = listings.of(term.state(), term.state().paths().incoming(), effort);
-        voidAbandoned(incoming, retention, effort);
-        return mark(term.confirmedState(), incoming, effort);
+        new HeldKeys(term).move(effort);
+        List<String> scratch = builds.release(effort);
+        List<String> incoming = voidAbandoned(retention, effort);
+        term.lifetime().attempt("Archiving receipts", () -> new ReceiptArchiver(term).archiveIfDue(effort.patience()));
+        Doomed unnamed = mark(term.confirmedState(), incoming, effort);
+        return new Doomed(
+                unnamed.instant(),
+                Stream.concat(unnamed.locations().stream(), scratch.stream())
+                        .distinct()
+                        .toList());
+    }
+
+    /** The steps of {@link #mark} that erasure cannot do without, for a term that may end before its first round. */
+    public Doomed markOverdue() {
+        TableState first = term.state();
+        if (first.indexes().values().stream().anyMatch(index -> hasOverdueRun(first, index))) {
+            indexes.purgeRuns(Effort.BACKGROUND);
+        }
+        new HeldKeys(term).move(Effort.BACKGROUND);
+        List<String> scratch = builds.release(Effort.BACKGROUND);
+        List<String> incoming = voidAbandoned(first.header().retention(), Effort.BACKGROUND);
+        TableState state = term.confirmedState();
+        return new Doomed(
+                state.instant(),
+                Stream.concat(incoming.stream().filter(garbageOf(state)), scratch.stream())
+                        .toList());
+    }
+
+    private boolean hasOverdueRun(TableState state, Index index) {
+        return index.coverage().runs().values().stream()
+                .anyMatch(stored -> Effort.BACKGROUND.mustErase(term, stored.timeMillis())
+                        && stored.run().retaining(state::retains).coveredRowCount()
+                                < stored.run().rows());
+    }
+
+    private static Predicate<String> garbageOf(TableState state) {
+        Garbage garbage = new Garbage(state);
+        String incoming = state.paths().incoming();
+        return location -> garbage.includes(location)
+                || (location.startsWith(incoming) && AbandonedFiles.checksAUsedFile(location, state.ledger()));
+    }
+
+    /** Erases what no listing shows, and the values that are left of expired files' paths. */
+    public void eraseLeftovers(Effort effort) {
+        NodeContext node = term.node();
+        TableState state = term.confirmedState();
+        node.store().delete(StaleManifests.find(node, state, term::confirmedState));
+        if (!PathColumns.of(state.header().properties()).isEmpty()) {
+            ReleasedFiles released = new ReleasedFiles(node, state.paths());
+            List<String> lists = new ArrayList<>(released.lists());
+            Collections.shuffle(lists, term.scheduler().random());
+            lists.stream()
+                    .limit(
+                            effort == Effort.PURGE
+                                    ? lists.size()
+                                    : Math.max(LEAST_LISTS_PER_ROUND, lists.size() / ROUNDS_PER_LIST))
+                    .forEach(released::veilAbsent);
+        }
+        new UnfinishedWrites(node, state).discardUseless();
+    }
+
+    /** Whether the stamps call an instant or an upload old that no server has watched for long enough. */
+    public boolean awaitsAges() {
+        TableState state = term.state();
+        Retention retention = state.header().retention();
+        long now = term.scheduler().nowMillis();
+        long stampedOld = state.lastStampedBy(now - retention.instantSeconds() * 1000)
+                .map(Stamp::instant)
+                .orElse(0L);
+        Long snapshot = state.snapshots().floorKey(stampedOld);
+        long markedOld = state.ledger()
+                .lastMarkBy(now - retention.requestSeconds() * 1000)
+                .map(Stamp::instant)
+                .orElse(0L);
+        return (snapshot != null && snapshot > state.horizon()) || oldestOpenUpload < markedOld;
+    }
+
+    /** How long this process has been measuring the table's ages. */
+    public Duration watched() {
+        return term.node().ages().of(term.state().id()).instants().watched();
     }
 
     /** Any durable state will do, however old. Leaves out the files of Iceberg clients. */
@@ -139,11 +233,15 @@ public final class Cleanup {
                                 "Erased rows of table {} stay in {}: {}", state.name(), old.location(), old.why()));
     }
 
-    private void voidAbandoned(List<String> incoming, Retention retention, Effort effort) {
-        for (List<String> files :
-                Groups.ofSize(abandoned.among(incoming, term.state().ledger(), retention), FILES_PER_RECORD)) {
+    /** Returns the clients' files that may be garbage. */
+    private List<String> voidAbandoned(Retention retention, Effort effort) {
+        List<String> incoming = listings.of(term.state(), term.state().paths().incoming(), effort);
+        List<String> abandoned = AbandonedFiles.among(
+                incoming, ages.all().clientFiles(), term.state().ledger(), retention);
+        for (List<String> files : Groups.ofSize(abandoned, FILES_PER_RECORD)) {
             term.scheduler().await(term.sequencer().submit(new Cleaned(0, 0, List.of(), files), effort.patience()));
         }
+        return incoming;
     }
 
     /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
@@ -160,8 +258,14 @@ public final class Cleanup {
     }
 
     private Doomed mark(TableState state, List<String> incoming, Effort effort) {
-        Garbage garbage = new Garbage(state);
+        Predicate<String> garbage = garbageOf(state);
         List<String> uploads = listUploads(state, effort);
+        oldestOpenUpload = uploads.stream()
+                .flatMap(location -> state.paths().uploadOf(location).stream())
+                .filter(state.ledger()::canStillCommit)
+                .mapToLong(UploadName::basis)
+                .min()
+                .orElse(Long.MAX_VALUE);
         List<String> work = listings.of(state, state.paths().work(), effort);
         List<String> plans = listings.of(state, state.paths().plans(), effort);
         List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
@@ -170,7 +274,7 @@ public final class Cleanup {
                 state.instant(),
                 Stream.of(uploads, work, plans, iceberg, incoming)
                         .flatMap(List::stream)
-                        .filter(location -> garbage.includes(location) || oldCopies.contains(location))
+                        .filter(location -> garbage.test(location) || oldCopies.contains(location))
                         .toList());
     }
 

@@ -1,8 +1,10 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import java.util.List;
 
@@ -30,5 +32,12 @@ public final class DroppedTableObjects {
         }
         timeline.log().writeCheckpoint(head);
         timeline.log().trimThrough(head.slot());
+        TablePaths paths = head.state().paths();
+        store.discardUnfinished(
+                List.of(paths.root(), paths.incoming(), TableLog.folderOf(paths.tableId())),
+                // Another server may be writing the same checkpoint.
+                write -> !(write.target() instanceof String target)
+                        || !target.startsWith(TableLog.folderOf(paths.tableId()))
+                        || timeline.log().isTrimmedBy(head.slot(), target));
     }
 }

@@ -11,8 +11,12 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,28 +25,39 @@ import org.slf4j.LoggerFactory;
  * Keeps a table's {@link Sightings} up during one term, and passes them on through the store, so that a retention can be
  * longer than any process lives. A note that is lost only makes cleanup wait longer.
  *
- * <pre>ages/NAME = envelope("TMAG", 1, smile({"millis": {INSTANT: AGE}}))</pre>
+ * <pre>ages/NAME = envelope("TMAG", 1, smile({"millis": {INSTANT: AGE}, "clientFiles": {NAME: AGE}, "staleBuilds": {ID: AGE}}))</pre>
  */
 final class InstantAges {
     private static final Logger LOG = LoggerFactory.getLogger(InstantAges.class);
     private static final Envelope FORMAT = new Envelope("TMAG", 1);
     private static final Duration BETWEEN_NOTES = Duration.ofMinutes(1);
 
-    record Note(Map<Long, Long> millis) {}
+    /** A process that is killed again and again has written a note for at least half of each life. */
+    private static final Duration FIRST_NOTE = Duration.ofSeconds(4);
+
+    record Note(Map<Long, Long> millis, Map<String, Long> clientFiles, Map<String, Long> staleBuilds) {
+        Note {
+            clientFiles = Objects.requireNonNullElse(clientFiles, Map.of());
+            staleBuilds = Objects.requireNonNullElse(staleBuilds, Map.of());
+        }
+    }
 
     private final Term term;
     private final ObjectStore store;
+    private final AgeMemory.OfTable memory;
     private final Sightings sightings;
+    private final Set<String> takenIn = ConcurrentHashMap.newKeySet();
     private final long firstInstant;
     private final AtomicBoolean noting = new AtomicBoolean();
 
     private volatile boolean notesRead;
-    private volatile Duration nextNote = BETWEEN_NOTES;
+    private volatile Duration nextNote = FIRST_NOTE;
 
     InstantAges(Term term) {
         this.term = term;
         this.store = term.node().store();
-        this.sightings = term.node().ages().of(term.state().id()).instants();
+        this.memory = term.node().ages().of(term.state().id());
+        this.sightings = memory.instants();
         this.firstInstant = term.state().instant();
         // A table that was restored from a backup gives out its later instants again.
         sightings.keep(0, firstInstant - 1);
@@ -53,10 +68,25 @@ final class InstantAges {
     /** The latest instant up to {@code wanted} that has surely been durable for so many seconds, or 0. */
     long lastOlderThan(long seconds, long wanted) {
         sight();
+        return Math.min(wanted, all().instants().lastOlderThan(Duration.ofSeconds(seconds)));
+    }
+
+    /** What this process has measured, and earlier ones have passed on. */
+    AgeMemory.OfTable all() {
         if (!notesRead) {
             term.lifetime().attempt("Reading the ages of table " + term.state().name(), this::readNotes);
         }
-        return Math.min(wanted, sightings.lastOlderThan(Duration.ofSeconds(seconds)));
+        return memory;
+    }
+
+    /** Until rounds of cleanup come often enough to pass them on. */
+    void passOnEarly() {
+        term.lifetime()
+                .repeatWhile(
+                        () -> sightings.watched().compareTo(BETWEEN_NOTES.multipliedBy(2)) < 0,
+                        "Noting the ages of table " + term.state().name(),
+                        FIRST_NOTE,
+                        this::passOnIfDue);
     }
 
     void passOnIfDue() {
@@ -65,7 +95,7 @@ final class InstantAges {
         // Two rounds at once would each leave a note.
         if (sightings.watched().compareTo(nextNote) >= 0 && noting.compareAndSet(false, true)) {
             term.lifetime().attempt("Noting the ages of table " + state.name(), this::replaceNotes);
-            nextNote = sightings.watched().plus(BETWEEN_NOTES);
+            nextNote = sightings.watched().plus(Collections.min(List.of(sightings.watched(), BETWEEN_NOTES)));
             noting.set(false);
         }
     }
@@ -77,23 +107,28 @@ final class InstantAges {
     private void replaceNotes() {
         // An earlier term's note may have landed since the last look.
         List<String> replaced = readNotes();
-        writeNote(term.node(), term.state().paths(), sightings);
+        takenIn.add(writeNote(term.node(), term.state().paths(), memory));
+        replaced.forEach(takenIn::remove);
         store.delete(replaced);
     }
 
     /** Beside the notes that are there, which the next sequencer joins into one. */
-    static void writeNote(NodeContext node, TablePaths paths, Sightings sightings) {
-        node.store()
-                .put(
-                        paths.ages() + node.scheduler().uniqueName(),
-                        FORMAT.seal(Smile.write(new Note(sightings.agesInMillis()))));
+    static String writeNote(NodeContext node, TablePaths paths, AgeMemory.OfTable memory) {
+        String location = paths.ages() + node.scheduler().uniqueName();
+        Note note = new Note(
+                memory.instants().agesInMillis(),
+                memory.clientFiles().agesInMillis(),
+                memory.staleBuilds().agesInMillis());
+        node.store().put(location, FORMAT.seal(Smile.write(note)));
+        return location;
     }
 
     private List<String> readNotes() {
         List<String> notes = store.list(term.state().paths().ages(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .toList();
-        notes.forEach(this::takeIn);
+        // A second reading would bring back the names that have been forgotten since.
+        notes.stream().filter(note -> !takenIn.contains(note)).forEach(this::takeIn);
         notesRead = true;
         if (notes.size() > 1) {
             nextNote = Duration.ZERO;
@@ -107,7 +142,11 @@ final class InstantAges {
             ByteBuffer body = FORMAT.open(store.get(location), location);
             byte[] bytes = new byte[body.remaining()];
             body.get(bytes);
-            Smile.read(bytes, Note.class).millis().forEach((instant, millis) -> {
+            Note note = Smile.read(bytes, Note.class);
+            memory.clientFiles().add(note.clientFiles());
+            memory.staleBuilds().add(note.staleBuilds());
+            takenIn.add(location);
+            note.millis().forEach((instant, millis) -> {
                 if (instant <= firstInstant) {
                     sightings.add(instant, Duration.ofMillis(millis));
                 }

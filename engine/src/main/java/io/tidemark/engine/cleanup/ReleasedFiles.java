@@ -1,17 +1,27 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.Envelope;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +29,15 @@ import java.util.stream.Stream;
  * erased rows until then. There is no end to them, so they are kept beside the table's state and not in it.
  *
  * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}]}))</pre>
+ *
+ * A veiled location is the folder above a path's values, and a digest of the whole path.
  */
 record ReleasedFiles(NodeContext node, TablePaths paths) {
     private static final Envelope FORMAT = new Envelope("TMRF", 1);
+    /** A path from its first folder that is named for a value. */
+    private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);
+
+    private static final String VEIL = "/tidemark-veiled-";
 
     /** @param deadRows when it was replaced. On a keyed table, others may have died since. */
     record Released(String location, int deadRows) {}
@@ -50,17 +66,122 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
 
     /** Those that still exist, oldest first. It reads one list at a time, and may give a file twice. */
     Stream<Released> remaining() {
-        FileIdentity identity = new FileIdentity(node.store(), node.scheduler(), node.cache());
-        return node.store().list(paths.released(), Integer.MAX_VALUE).stream().flatMap(list -> {
-            ByteBuffer body = FORMAT.open(node.store().get(list.location()), list.location());
+        Map<String, Map<String, String>> lakes = new HashMap<>();
+        return lists().stream().flatMap(this::readOrItsSuccessor).flatMap(files -> {
+            Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
+            return files.stream()
+                    .flatMap(file -> isVeiled(file)
+                            ? unveil(file, lakes).stream()
+                            : Stream.of(file).filter(_ -> present.contains(file.location())));
+        });
+    }
+
+    /** How many files all lists have, whether they exist or not. */
+    long count() {
+        return lists().stream()
+                .flatMap(this::readOrItsSuccessor)
+                .mapToLong(List::size)
+                .sum();
+    }
+
+    List<String> lists() {
+        return node.store().list(paths.released(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    /** Whether a list is all that is left of the values in some path. */
+    boolean outlastsAPath(String list) {
+        return read(list).filter(files -> !veilingAbsent(files).equals(files)).isPresent();
+    }
+
+    /**
+     * Replaces the values in the paths of deleted files by a digest. The files are not forgotten, since an unmounted folder
+     * looks like a deleted one.
+     */
+    void veilAbsent(String list) {
+        read(list).ifPresent(files -> {
+            List<Released> veiled = veilingAbsent(files);
+            if (!veiled.equals(files)) {
+                String successor = firstIdOf(list) + node.scheduler().uniqueName();
+                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled))));
+                if (read(successor).isPresent()) {
+                    node.store().delete(List.of(list));
+                }
+            }
+        });
+    }
+
+    private List<Released> veilingAbsent(List<Released> files) {
+        Set<String> present = present(files.stream().filter(ReleasedFiles::hasValues));
+        return files.stream()
+                .map(file -> hasValues(file) && !present.contains(file.location())
+                        ? new Released(veil(file.location()), file.deadRows())
+                        : file)
+                .toList();
+    }
+
+    private static boolean hasValues(Released file) {
+        return FIRST_VALUE.matcher(file.location()).find();
+    }
+
+    private static boolean isVeiled(Released file) {
+        return file.location().contains(VEIL);
+    }
+
+    private static String veil(String location) {
+        return FIRST_VALUE.matcher(location).replaceFirst("")
+                + VEIL
+                + UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** @param lakes for each folder that has been listed, its files by their veiled names */
+    private Optional<Released> unveil(Released file, Map<String, Map<String, String>> lakes) {
+        String folder = file.location().substring(0, file.location().lastIndexOf('/') + 1);
+        Map<String, String> lake = lakes.computeIfAbsent(folder, this::filesByVeil);
+        return Optional.ofNullable(lake.getOrDefault(file.location(), lake.get(folder)))
+                .map(location -> new Released(location, file.deadRows()));
+    }
+
+    /** A folder that cannot be listed stands for its files. */
+    private Map<String, String> filesByVeil(String folder) {
+        try {
+            return node.store().list(folder, Integer.MAX_VALUE).stream()
+                    .map(ObjectInfo::location)
+                    .collect(Collectors.toMap(ReleasedFiles::veil, location -> location));
+        } catch (TidemarkException refused) {
+            return Map.of(folder, folder);
+        }
+    }
+
+    private Set<String> present(Stream<Released> files) {
+        Set<String> present = ConcurrentHashMap.newKeySet();
+        present.addAll(new FileIdentity(node.store(), node.scheduler(), node.cache())
+                .find(files.map(Released::location).toList(), denial -> present.add(denial.location()))
+                .keySet());
+        return present;
+    }
+
+    private Stream<List<Released>> readOrItsSuccessor(String list) {
+        return read(list)
+                .map(Stream::of)
+                .orElseGet(() -> lists().stream()
+                        .filter(other -> other.startsWith(firstIdOf(list)) && !other.equals(list))
+                        .flatMap(this::readOrItsSuccessor));
+    }
+
+    private Optional<List<Released>> read(String list) {
+        try {
+            ByteBuffer body = FORMAT.open(node.store().get(list), list);
             byte[] bytes = new byte[body.remaining()];
             body.get(bytes);
-            List<Released> files = Smile.read(bytes, Stored.class).files();
-            Set<String> present = ConcurrentHashMap.newKeySet();
-            present.addAll(identity.find(
-                            files.stream().map(Released::location).toList(), denial -> present.add(denial.location()))
-                    .keySet());
-            return files.stream().filter(file -> present.contains(file.location()));
-        });
+            return Optional.of(Smile.read(bytes, Stored.class).files());
+        } catch (MissingObjectException replaced) {
+            return Optional.empty();
+        }
+    }
+
+    private String firstIdOf(String list) {
+        return list.substring(0, list.indexOf('-', paths.released().length()) + 1);
     }
 }

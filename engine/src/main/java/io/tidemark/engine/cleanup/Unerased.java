@@ -1,23 +1,90 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.plan.PlanObjects;
+import io.tidemark.engine.receipts.TakenFiles;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
+import io.tidemark.timeline.change.BackfillDivided;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.ColumnAdded;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.change.DeletesMerged;
+import io.tidemark.timeline.change.DuplicatesCounted;
+import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.change.FilesCovered;
+import io.tidemark.timeline.change.FilesSummed;
+import io.tidemark.timeline.change.IndexLimited;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.KeysMoved;
+import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.LockTimed;
+import io.tidemark.timeline.change.PieceSorted;
+import io.tidemark.timeline.change.PinEnded;
+import io.tidemark.timeline.change.PinTaken;
+import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.change.Rested;
+import io.tidemark.timeline.change.SegmentCut;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds what still holds, or may hold, bytes of rows that were deleted or overwritten. */
+/**
+ * Finds what still holds, or may hold, bytes of rows that were deleted or overwritten. It goes through everything in the
+ * table's folders, hidden or not, and names whatever is not known to be clean.
+ */
 public record Unerased(NodeContext node, TableState state) {
+    private static final int MOST_SLOTS_TO_READ = 100;
+    private static final String PURGE = "run `tidemark clean --purge`";
+    /** Records that take no file and no index entry out of the state. */
+    private static final Set<Class<? extends Change>> KEEPING_VALUES = Set.of(
+            TableCreated.class,
+            TableAltered.class,
+            ColumnAdded.class,
+            Fenced.class,
+            Rested.class,
+            LevelRaised.class,
+            PinTaken.class,
+            PinEnded.class,
+            LockTimed.class,
+            Committed.class,
+            Compacted.class,
+            DeletesLogged.class,
+            DeletesMerged.class,
+            VectorsGrown.class,
+            FilesCovered.class,
+            IndexPlanned.class,
+            IndexLimited.class,
+            IndexReadied.class,
+            BackfillDivided.class,
+            PieceSorted.class,
+            SegmentCut.class,
+            DuplicatesCounted.class,
+            FilesSummed.class,
+            KeysMoved.class,
+            ReceiptsArchived.class);
+
     public enum Reason {
         /** A file in use has dead rows. */
         DEAD_ROWS,
@@ -31,7 +98,15 @@ public record Unerased(NodeContext node, TableState state) {
         INDEX_ENTRIES,
         /** An object has not been committed, or awaits cleanup. */
         UNREFERENCED,
-        OLD_VERSION
+        OLD_VERSION,
+        /** A write is under way, or its writer was killed. */
+        UNFINISHED,
+        /** The log's records hold index values and paths that have left the table. */
+        LOG,
+        /** A list or a manifest repeats the values in the path of a file that has left the table. */
+        PATH_VALUES,
+        /** Release 0.1.0 kept no list of the imported files that it replaced. */
+        UNLISTED_IMPORTS
     }
 
     /** @param rows how many erased rows it is known to hold; it may hold more */
@@ -39,19 +114,27 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
-        return Stream.concat(Stream.concat(unsettled(), dataFiles(true)), released());
+        return joined(List.of(this::unsettled, () -> dataFiles(true), this::released, this::unlistedImports));
     }
 
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
     public Stream<Holder> all(boolean purge) {
         List<OldVersion> versions = eraseOldVersions(purge ? Long.MAX_VALUE : 0);
-        List<Supplier<Stream<Holder>>> kinds = List.of(
+        Set<String> named = Garbage.namedBy(state).collect(Collectors.toSet());
+        return joined(List.of(
                 () -> versions.stream().map(old -> holder(old.location(), Reason.OLD_VERSION, 0, old.why())),
                 this::indexes,
                 () -> dataFiles(false),
-                this::ofPlans,
-                this::unreferenced,
-                this::imported);
+                () -> unnamed(named),
+                () -> unfinished(named),
+                this::pathValues,
+                this::staged,
+                this::log,
+                this::imported));
+    }
+
+    /** Each kind is looked for only once the reader has come to it. */
+    private static Stream<Holder> joined(List<Supplier<Stream<Holder>>> kinds) {
         return kinds.stream().flatMap(Supplier::get);
     }
 
@@ -128,29 +211,123 @@ public record Unerased(NodeContext node, TableState state) {
                                         : " has entries of expired files: run `tidemark clean --purge`")));
     }
 
-    private Stream<Holder> ofPlans() {
-        return node.store().list(state.paths().plans(), Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .filter(location ->
-                        PlanObjects.outdated(state, location) || PlanObjects.predatesACommit(state, location))
-                .map(location -> holder(
-                        location,
-                        Reason.RETAINED,
-                        0,
-                        "a query of an older instant left it: run `tidemark clean --retain 0s --purge`"));
-    }
-
-    private Stream<Holder> unreferenced() {
-        Set<String> named = Garbage.namedBy(state).collect(Collectors.toSet());
-        return Stream.of(
-                        state.paths().incoming(),
-                        state.paths().uploads(),
-                        state.paths().work())
+    /** What the state names is accounted for by the state. */
+    private Stream<Holder> unnamed(Set<String> named) {
+        Garbage garbage = new Garbage(state);
+        return Stream.of(state.paths().incoming(), state.paths().root())
                 .flatMap(folder -> node.store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location)
                 .filter(location -> !named.contains(location))
-                .map(location ->
-                        holder(location, Reason.UNREFERENCED, 0, "cleanup deletes it once nothing can commit it"));
+                .flatMap(location -> judge(location, garbage).stream());
+    }
+
+    private Optional<Holder> judge(String location, Garbage garbage) {
+        TablePaths paths = state.paths();
+        if (location.startsWith(paths.ages())) {
+            return Optional.empty();
+        }
+        if (location.startsWith(paths.plans())) {
+            return Optional.of(holder(
+                            location,
+                            Reason.RETAINED,
+                            0,
+                            "a query of an older instant left it: run `tidemark clean --retain 0s --purge`"))
+                    .filter(_ -> PlanObjects.outdated(state, location) || PlanObjects.predatesACommit(state, location));
+        }
+        if (location.startsWith(paths.released())) {
+            return Optional.of(pathValuesIn(location))
+                    .filter(_ -> hasPathColumns() && new ReleasedFiles(node, paths).outlastsAPath(location));
+        }
+        if (location.startsWith(paths.iceberg())) {
+            // Metadata has no values but those in paths.
+            return Optional.of(pathValuesIn(location)).filter(_ -> hasPathColumns() && garbage.includes(location));
+        }
+        boolean cleaned = location.startsWith(paths.incoming())
+                || paths.pinOf(location).isPresent()
+                || paths.uploadOf(location).isPresent();
+        return Optional.of(holder(
+                location,
+                Reason.UNREFERENCED,
+                0,
+                cleaned
+                        ? "cleanup deletes it once nothing can commit it"
+                        : "it is no object of Tidemark's: delete it yourself"));
+    }
+
+    private Stream<Holder> unfinished(Set<String> named) {
+        return new UnfinishedWrites(node, state)
+                .withOtherBytes(named)
+                .map(write -> new Holder(
+                        write.uri(),
+                        Reason.UNFINISHED,
+                        0,
+                        Objects.requireNonNullElse(
+                                write.obstacle(),
+                                "its write has not ended: cleanup discards it once nothing can commit it")));
+    }
+
+    private Stream<Holder> pathValues() {
+        return StaleManifests.find(node, state, () -> state).stream().map(this::pathValuesIn);
+    }
+
+    private Stream<Holder> staged() {
+        return new StagedTables(node.store(), node.scheduler())
+                .foldersBeside(state)
+                .map(
+                        folder -> holder(
+                                folder,
+                                Reason.UNREFERENCED,
+                                0,
+                                "a creation of this name wrote files here and has not committed: cleanup deletes them after a day"));
+    }
+
+    private Holder pathValuesIn(String location) {
+        return holder(location, Reason.PATH_VALUES, 0, "it has the path of an expired file: " + PURGE);
+    }
+
+    private boolean hasPathColumns() {
+        return !PathColumns.of(state.header().properties()).isEmpty();
+    }
+
+    private Stream<Holder> log() {
+        boolean clean = new TableLog(node.store(), state.id())
+                .holdsOnly(
+                        change -> KEEPING_VALUES.contains(change.getClass())
+                                || (change instanceof Cleaned cleaned
+                                        && cleaned.expiredFiles().isEmpty()),
+                        MOST_SLOTS_TO_READ);
+        return clean
+                ? Stream.empty()
+                : Stream.of(holder(
+                        TableLog.folderOf(state.id()),
+                        Reason.LOG,
+                        0,
+                        "the log may have earlier index values and paths: " + PURGE));
+    }
+
+    /** No header says which release made a table. The first left a mark when it settled, and had other default periods. */
+    private Stream<Holder> unlistedImports() {
+        Retention retention = state.header().retention();
+        boolean mayBeOfFirstRelease = state.tail().foldedFileIds() > 0
+                || (!retention.keepsImports() && retention.eraseSeconds() == Retention.DEFAULT.eraseSeconds());
+        if (!mayBeOfFirstRelease) {
+            return Stream.empty();
+        }
+        List<String> locations = state.files().byId().values().stream()
+                .map(file -> file.source().location())
+                .toList();
+        long inState = locations.size()
+                - new TakenFiles(node, state, () -> state).untaken(locations).size();
+        long taken = state.ledger().takenIn().size()
+                + state.ledger().runs().stream().mapToLong(ReceiptRun::count).sum();
+        return taken <= inState + new ReleasedFiles(node, state.paths()).count()
+                ? Stream.empty()
+                : Stream.of(
+                        holder(
+                                state.paths().released(),
+                                Reason.UNLISTED_IMPORTS,
+                                0,
+                                "release 0.1.0 kept no list of the files that it replaced: if it imported or registered any for this table, look for those originals yourself"));
     }
 
     private Holder holder(String location, Reason reason, long rows, String advice) {

@@ -26,6 +26,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a table's settling, compaction, cleanup and checkpoints, by themselves and on request. */
@@ -52,7 +53,7 @@ public final class TableJobs {
 
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
-    private final Rounds versionRounds;
+    private final Rounds erasureRounds;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
@@ -73,7 +74,7 @@ public final class TableJobs {
         Duration speculation = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, speculation);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
-        this.versionRounds = new Rounds(term, Duration.ofHours(1));
+        this.erasureRounds = new Rounds(term, Duration.ofHours(1));
     }
 
     public void start() {
@@ -105,6 +106,7 @@ public final class TableJobs {
         });
         lifetime.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
         checkpoints.start();
+        cleanup.start();
     }
 
     Settling settling() {
@@ -147,6 +149,27 @@ public final class TableJobs {
         if (effort != Effort.BACKGROUND) {
             cleanRounds.run(checkpoints::replaceLog);
         }
+        if (effort == Effort.PURGE) {
+            cleanup.eraseLeftovers(effort);
+        }
+    }
+
+    /** What erasure needs beyond a round of cleanup. It is due once in each term, however short. */
+    public void eraseIfDue() {
+        if (erasureRounds.due(Duration.ofSeconds(Math.min(retention().eraseSeconds() / 2, 3600)))) {
+            erasureRounds.run(() -> {
+                term.lifetime()
+                        .attempt(
+                                "Erasing the leftovers of table " + term.state().name(),
+                                () -> cleanup.eraseLeftovers(Effort.BACKGROUND));
+                cleanup.eraseOldVersions();
+            });
+        }
+    }
+
+    /** Ages are measured by each process, so one that is soon killed must come back soon to pass them on. */
+    public Optional<Duration> visitForAges() {
+        return cleanup.awaitsAges() ? Optional.of(cleanup.watched()) : Optional.empty();
     }
 
     private boolean settlingIsBehind() {
@@ -204,9 +227,7 @@ public final class TableJobs {
     private void cleanIfDue() {
         if (cleanRounds.due(cleanInterval())) {
             clean(retention(), Long.MAX_VALUE, Effort.BACKGROUND);
-            if (versionRounds.due(Duration.ofSeconds(Math.min(retention().eraseSeconds() / 2, 3600)))) {
-                versionRounds.run(cleanup::eraseOldVersions);
-            }
+            eraseIfDue();
         }
     }
 
@@ -220,6 +241,12 @@ public final class TableJobs {
         Runnable sweep = () -> cleanup.sweep(cleanup.markAsOf(first));
         while (lifetime.pause(pause) && !lifetime.attempt("Cleaning table " + first.name(), sweep)) {
             pause = cleanInterval();
+        }
+        if (lifetime.alive()) {
+            lifetime.attempt("Erasing in table " + first.name(), () -> {
+                eraseIfDue();
+                cleanup.sweep(cleanup.markOverdue());
+            });
         }
     }
 

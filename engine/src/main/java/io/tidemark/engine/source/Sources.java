@@ -3,9 +3,12 @@ package io.tidemark.engine.source;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.List;
 
 /** The catalogs that a node was started with, and the means to read their tables. It never writes to them. */
 public interface Sources {
@@ -36,4 +39,9 @@ public interface Sources {
 
     /** Needs no catalog. The layout is that of a {@link SourceHead}. */
     SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet);
+
+    /** Those of a table's own manifests and delete files that name a file outside the store which the state lacks. */
+    default List<String> namingOtherFiles(List<ObjectInfo> metadata, TableState state, ParquetFiles parquet) {
+        return List.of();
+    }
 }

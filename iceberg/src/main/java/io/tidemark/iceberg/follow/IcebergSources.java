@@ -11,10 +11,13 @@ import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.NamedFiles;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private static final Pattern SECRETS = Pattern.compile("(?i)(?<=://)[^/@\\s]+(?=@)|(?<=password=)[^&;\\s]+");
 
     private final Scheduler scheduler;
+    private final ObjectStore ownStore;
     private final ImportPolicy policy;
     private final StoreFileIO io;
     private final String registration;
@@ -55,6 +59,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     public IcebergSources(
             Map<String, Map<String, String>> properties, ObjectStore store, ImportPolicy policy, Scheduler scheduler) {
         this.scheduler = scheduler;
+        this.ownStore = store;
         this.policy = policy;
         this.io = guarded(store);
         this.registration = scheduler.uniqueName();
@@ -83,6 +88,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
     @Override
     public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
         return new IcebergReader(SourceLayout.parse(layout), guarded(store), store, parquet);
+    }
+
+    @Override
+    public List<String> namingOtherFiles(List<ObjectInfo> metadata, TableState state, ParquetFiles parquet) {
+        return new NamedFiles(ownStore, parquet, scheduler).namingOthers(metadata, state);
     }
 
     /** As {@link #look}, in Iceberg's own terms. */

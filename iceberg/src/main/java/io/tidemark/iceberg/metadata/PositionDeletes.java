@@ -5,10 +5,13 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
+import io.tidemark.store.ObjectInfo;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -60,6 +63,15 @@ public final class PositionDeletes {
             default -> throw unreadable(file, "only Parquet delete files are supported");
         }
         return deleted;
+    }
+
+    /** The data files that one of Tidemark's own delete files names. */
+    static Set<String> pathsIn(ParquetFiles parquet, ObjectInfo file) {
+        Set<String> paths = new HashSet<>();
+        parquet.open(parquet.inspectOwn(file.location(), file.size()))
+                .rows(COLUMNS.subList(0, 1))
+                .forEachRemaining(row -> paths.add((String) row[0]));
+        return paths;
     }
 
     private static TidemarkException unreadable(ContentFile<?> file, String reason) {

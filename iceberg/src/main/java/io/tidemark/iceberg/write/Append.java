@@ -152,12 +152,13 @@ final class Append {
         List<String> parts =
                 Stream.concat(asInput(deletes::before).stream(), after.stream()).toList();
         List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
-        List<String> copied = IntStream.range(0, sources.size())
+        Stream<String> copied = IntStream.range(0, sources.size())
                 .filter(i -> !kept.get(i).equals(sources.get(i)))
-                .mapToObj(i -> sources.get(i).location())
-                .toList();
+                .mapToObj(i -> sources.get(i).location());
+        // The commit uses them up, so that cleanup deletes them.
+        List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
         return new Commit(
-                requestId(), parts, copied, true, new CatalogFiles(table.id(), kept, null, terms, after.size()));
+                requestId(), parts, usedUp, true, new CatalogFiles(table.id(), kept, null, terms, after.size()));
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

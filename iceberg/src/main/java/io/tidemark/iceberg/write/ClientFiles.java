@@ -5,6 +5,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
@@ -56,6 +58,20 @@ record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> met
             }
         }
         return files;
+    }
+
+    Stream<String> deletesInStore() {
+        return deletes.stream()
+                .map(file -> io.locate(file.location()))
+                .filter(location -> !Locations.isUri(location))
+                .distinct();
+    }
+
+    /** With the checksums that Hadoop writes beside each file in a folder. */
+    List<String> metadataAndChecksums() {
+        return metadata.stream()
+                .flatMap(file -> Stream.of(file, file.replaceFirst("[^/]+$", ".$0.crc")))
+                .toList();
     }
 
     /** Empty if the table may not read the path. */

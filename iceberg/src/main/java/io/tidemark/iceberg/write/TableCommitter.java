@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
@@ -59,14 +60,14 @@ public final class TableCommitter {
         this.policy = policy;
     }
 
-    /** The table that a create request describes. Nothing is stored yet. */
+    /** The table that a create request describes. If it is only staged, cleanup is told of the folder that it gets. */
     public TableHeader define(String name, JsonNode request) {
         Updates.checkUnpartitioned(request.path("partition-spec").path("fields").isEmpty());
         Updates.checkUnsorted(request.path("write-order").path("fields").isEmpty());
         if (request.hasNonNull("location")) {
             throw locationRefused();
         }
-        return Json.read(
+        TableHeader header = Json.read(
                 "table",
                 () -> TableHeaders.of(
                         context.scheduler().uniqueName(),
@@ -75,6 +76,10 @@ public final class TableCommitter {
                                 TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request)))),
                         0,
                         request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
+        if (request.path("stage-create").asBoolean()) {
+            new StagedTables(context.store(), context.scheduler()).add(header.id(), name);
+        }
+        return header;
     }
 
     /** @param snapshot as the client sent it */
@@ -211,7 +216,7 @@ public final class TableCommitter {
 
     private void discard(ClientFiles files) {
         context.scheduler()
-                .start(() -> context.store().delete(files.metadata()))
+                .start(() -> context.store().delete(files.metadataAndChecksums()))
                 .exceptionally(error -> {
                     LOG.warn("Cannot delete {}", files.metadata(), error);
                     return null;

@@ -14,6 +14,7 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.store.Reserve;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -49,7 +50,11 @@ record UpkeepRoutes(NodeContext context, Server server) {
     private Object clean(Exchange exchange) {
         Fields request = exchange.fields("retain_seconds", "purge");
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
-        Target.of(server, exchange).execute(command);
+        Target target = Target.of(server, exchange);
+        Reserve reserve = new Reserve(context.store(), context.scheduler());
+        reserve.drawIfFull();
+        target.execute(command);
+        reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()
                 ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)

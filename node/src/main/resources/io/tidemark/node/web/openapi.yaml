@@ -684,7 +684,7 @@ components:
                   required: [location, reason, rows, advice]
                   properties:
                     location: {type: string}
-                    reason: {type: string, enum: [dead_rows, retained, released, unsettled, index_entries, unreferenced, old_version]}
+                    reason: {type: string, enum: [dead_rows, retained, released, unsettled, index_entries, unreferenced, old_version, unfinished, log, path_values, unlisted_imports]}
                     rows: {type: integer, description: Erased rows that it is known to hold}
                     advice: {type: string}
     Table:

@@ -19,7 +19,18 @@ final class EvidenceMutations {
                     "request-age",
                     "A request id is forgotten only after its period has passed on monotonic clocks",
                     "Go by the wall clock alone",
-                    new Edit("Cleanup", "ages.lastOlderThan(retention.requestSeconds(),", "ages.lastOlderThan(0,")));
+                    new Edit("Cleanup", "ages.lastOlderThan(retention.requestSeconds(),", "ages.lastOlderThan(0,")),
+            new Mutation(
+                    "scratch-named",
+                    "Erasure in a running build spares the pieces that the build keeps",
+                    "Delete all that it has written",
+                    new Edit("BuildScratch", "!needed.contains(location)", "true")),
+            new Mutation(
+                    "scratch-halted",
+                    "A build's scratch is judged only once its jobs can record nothing more",
+                    "Let them run on",
+                    new Edit("Backfills", "jobsOf(indexId).forEach(Job::interrupt);", ""),
+                    new Edit("Backfills", "() -> jobsOf(indexId).isEmpty()", "() -> true")));
 
     private EvidenceMutations() {}
 }

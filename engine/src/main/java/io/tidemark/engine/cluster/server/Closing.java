@@ -93,7 +93,7 @@ final class Closing {
                 .anyMatch(event -> event.kind() == Event.Kind.COMPACT);
         if (!compacted && !Hibernation.mustStayOpen(after) && table.usage().closeUnlessUsedSince(uses)) {
             try {
-                hibernation.leave(leading.get().term(), tidied);
+                hibernation.leave(leading.get(), tidied);
             } finally {
                 table.release();
             }

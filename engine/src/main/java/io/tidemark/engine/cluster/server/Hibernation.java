@@ -12,8 +12,10 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** How a sequencer leaves an idle table: it does the upkeep that is due, and enters the time of the next in the wake schedule. */
@@ -68,6 +70,7 @@ record Hibernation(Host host, Timeline timeline) {
                 && term.lifetime().attempt("Tidying table " + term.state().name(), () -> {
                     leadership.jobs().compact(Effort.BACKGROUND);
                     leadership.jobs().clean(term.state().header().retention(), Long.MAX_VALUE, Effort.BACKGROUND);
+                    leadership.jobs().eraseIfDue();
                     term.confirmedState();
                 });
     }
@@ -79,7 +82,9 @@ record Hibernation(Host host, Timeline timeline) {
     }
 
     /** The record comes first. After a crash in between, the wake schedule still has the table as awake. */
-    void leave(Term term, boolean tidied) {
+    void leave(Leadership leadership, boolean tidied) {
+        Term term = leadership.term();
+        Optional<Duration> forAges = leadership.jobs().visitForAges();
         TableState state = term.record(new Rested()).state();
         term.sequencer().close();
         long now = term.scheduler().nowMillis();
@@ -88,6 +93,9 @@ record Hibernation(Host host, Timeline timeline) {
                 .anyMatch(index -> !index.coverage().debt().isEmpty());
         if ((!tidied || indebted) && pause.compareTo(VISIT_AFTER_TROUBLE) > 0) {
             pause = VISIT_AFTER_TROUBLE;
+        }
+        if (forAges.isPresent()) {
+            pause = Collections.min(List.of(pause, forAges.get().plus(SOONEST_VISIT)));
         }
         long visit = Math.min(now + pause.toMillis(), nextErasure(state, now));
         // The log holds index values, and no sequencer will be there to trim it.

@@ -1,0 +1,122 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Rounds;
+import io.tidemark.engine.job.Term;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.PieceSorted;
+import io.tidemark.timeline.change.SegmentReset;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Rids a running build of the entries of expired files. The pieces that have some are sorted again, and whatever else the
+ * build has written and no longer needs is deleted, which otherwise waits for its end.
+ */
+final class BuildScratch {
+    private final Term term;
+    private final InstantAges ages;
+    private final Rounds rounds;
+    /** By index, how many of its files were retained when it was last rid of the others. */
+    private final Map<Long, Long> retainedWhenClean = new HashMap<>();
+
+    BuildScratch(Term term, InstantAges ages) {
+        this.term = term;
+        this.ages = ages;
+        this.rounds = new Rounds(term, Duration.ZERO);
+    }
+
+    /** Returns the objects that no state can name again. By itself it waits for half the period of erasure, so that a build is set back at most twice in each. */
+    List<String> release(Effort effort) {
+        return rounds.call(() -> {
+            if (effort == Effort.PURGE) {
+                retainedWhenClean.clear();
+            }
+            TableState state = term.state();
+            List<String> stale = state.indexes().values().stream()
+                    .filter(index -> isStale(state, index))
+                    .map(index -> String.valueOf(index.id()))
+                    .toList();
+            FirstListings noticed = ages.all().staleBuilds();
+            Duration patience = effort == Effort.PURGE
+                    ? Duration.ZERO
+                    : Duration.ofSeconds(state.header().retention().eraseSeconds())
+                            .dividedBy(2);
+            List<String> due = noticed.olderThan(patience, stale.stream());
+            List<String> scratch = due.stream()
+                    .flatMap(id -> release(Long.parseLong(id)).stream())
+                    .toList();
+            noticed.olderThan(patience, stale.stream().filter(id -> !due.contains(id)));
+            return scratch;
+        });
+    }
+
+    /** A merge of clean pieces is left to end, or takeovers could have it begun again for ever. */
+    private boolean isStale(TableState state, Index index) {
+        Collection<Segment> segments = index.backfill().segments().values();
+        return index.building()
+                && (segments.stream().anyMatch(segment -> hasExpiredEntries(state, segment))
+                        || (segments.stream().allMatch(segment -> segment.cuts() == null)
+                                && retainedFiles(state, index)
+                                        != retainedWhenClean.getOrDefault(
+                                                index.id(), index.plan().fileIds())));
+    }
+
+    private List<String> release(long indexId) {
+        TablePaths paths = term.state().paths();
+        // Listed first: an attempt that begins after the halt writes under other names.
+        List<String> written = term.node().store().list(paths.work(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> paths.pinOf(location).equals(OptionalLong.of(indexId)))
+                .toList();
+        Set<String> needed = new HashSet<>();
+        term.backfills().whileHalted(term, indexId, () -> {
+            TableState halted = term.confirmedState();
+            if (halted.indexes().get(indexId) instanceof Index index && index.building()) {
+                // A merge that went on would take up the unrecorded outputs of its earlier tasks.
+                index.backfill().segments().values().stream()
+                        .filter(segment -> segment.cuts() != null || hasExpiredEntries(halted, segment))
+                        .forEach(segment -> keepCleanPieces(halted, indexId, segment));
+                retainedWhenClean.put(indexId, retainedFiles(halted, index));
+            }
+            Garbage.namedBy(term.confirmedState()).forEach(needed::add);
+        });
+        return written.stream().filter(location -> !needed.contains(location)).toList();
+    }
+
+    /** The records are queued together, so that they mostly share a batch. If some are lost, more is sorted again. */
+    private void keepCleanPieces(TableState state, long indexId, Segment segment) {
+        Stream<Change> clean = segment.pieces().values().stream()
+                .filter(piece -> !hasExpiredEntries(state, piece))
+                .map(piece -> new PieceSorted(indexId, segment.fromId(), piece));
+        Stream.concat(Stream.of(new SegmentReset(indexId, segment.fromId())), clean)
+                .map(change -> term.sequencer().submit(change, Term.PATIENCE))
+                .toList()
+                .forEach(term.scheduler()::await);
+    }
+
+    private static long retainedFiles(TableState state, Index index) {
+        return state.retainedFiles(0, index.plan().fileIds()).count();
+    }
+
+    private static boolean hasExpiredEntries(TableState state, Segment segment) {
+        return segment.pieces().values().stream().anyMatch(piece -> hasExpiredEntries(state, piece));
+    }
+
+    private static boolean hasExpiredEntries(TableState state, Segment.Piece piece) {
+        return piece.run().retaining(state::retains).coveredRowCount()
+                < piece.run().rows();
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.PathColumns;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Iceberg metadata that repeats the values in an expired file's path. Its folder goes only when a later hour has the oldest
+ * snapshot, which on a quiet table is never. No retained snapshot has such a file, so none uses this metadata.
+ */
+final class StaleManifests {
+    private StaleManifests() {}
+
+    /** The state is asked for after the listing, since metadata that is newer than a state names files which that lacks. */
+    static List<String> find(NodeContext node, TableState known, Supplier<TableState> latest) {
+        if (known.snapshots().isEmpty()
+                || PathColumns.of(known.header().properties()).isEmpty()) {
+            return List.of();
+        }
+        List<ObjectInfo> listed = node.store()
+                .list(
+                        known.paths()
+                                .iceberg(known.snapshots()
+                                        .firstEntry()
+                                        .getValue()
+                                        .timeMillis()),
+                        Integer.MAX_VALUE);
+        return node.sources().namingOtherFiles(listed, latest.get(), node.parquet());
+    }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.store.Unfinished;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What killed writers leave of a table's objects. Discarding a write that still runs only makes it fail. */
+record UnfinishedWrites(NodeContext node, TableState state) {
+    private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
+
+    /** Discards those that can no longer become a part of the table. */
+    void discardUseless() {
+        Garbage garbage = new Garbage(state);
+        TableLog log = new TableLog(node.store(), state.id());
+        long checkpoint = log.latestCheckpointSlot();
+        node.store().discardUnfinished(folders(), write -> {
+            if (write.target() instanceof String target) {
+                if (garbage.includes(target) || log.isTrimmedBy(checkpoint, target)) {
+                    return true;
+                }
+                if (state.paths().pinOf(target).isPresent()
+                        || state.paths().uploadOf(target).isPresent()) {
+                    return false;
+                }
+            }
+            return isOld(write);
+        });
+    }
+
+    /** Leaves out what is a second name of an object in use, and the log's records of the present. */
+    Stream<Unfinished> withOtherBytes(Set<String> named) {
+        TableLog log = new TableLog(node.store(), state.id());
+        long checkpoint = log.latestCheckpointSlot();
+        return node.store().discardUnfinished(folders(), _ -> false).stream()
+                .filter(write -> !(write.target() instanceof String target)
+                        || (target.startsWith(TableLog.folderOf(state.id()))
+                                ? log.isTrimmedBy(checkpoint, target)
+                                : !named.contains(target)
+                                        && !target.startsWith(state.paths().ages())));
+    }
+
+    private boolean isOld(Unfinished write) {
+        long patience =
+                Math.max(LEAST_PATIENCE.toMillis(), state.header().retention().requestSeconds() * 1000);
+        return node.scheduler().nowMillis() - write.sinceMillis() > patience;
+    }
+
+    private List<String> folders() {
+        return List.of(state.paths().root(), state.paths().incoming(), TableLog.folderOf(state.id()));
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.engine.cleanup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class UnlistedImportsTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final NodeContext node = new NodeContext(
+            scheduler,
+            new MemoryStore(),
+            new ReadCache(scheduler, 0),
+            (_, _, _) -> {
+                throw new IllegalStateException();
+            },
+            new SimpleMeterRegistry(),
+            Settings.DEFAULT);
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void aTableOfTheFirstReleaseSaysThatItTookInFilesWhichNothingLists() {
+        Retention today = Retention.DEFAULT;
+        Retention first = new Retention(today.instantSeconds(), today.requestSeconds(), today.eraseSeconds());
+
+        assertThat(reasons(first, List.of("file:///lake/a.parquet"))).containsExactly(Unerased.Reason.UNLISTED_IMPORTS);
+        assertThat(reasons(first, List.of())).isEmpty();
+        assertThat(reasons(today, List.of("incoming/id/data/a.parquet"))).isEmpty();
+    }
+
+    private List<Unerased.Reason> reasons(Retention retention, List<String> filesThatHaveLeft) {
+        TableHeader header = new TableHeader(
+                "id",
+                "t",
+                Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()),
+                retention,
+                false);
+        TableState state = StateMachine.apply(TableState.UNBORN, new TableCreated(header), 0, null);
+        Committed commit = new Committed(new Ledger.Claim("r", List.of(), filesThatHaveLeft), List.of(), false);
+        return new Unerased(node, StateMachine.apply(state, commit, 0, null))
+                .imported()
+                .map(Unerased.Holder::reason)
+                .toList();
+    }
+}

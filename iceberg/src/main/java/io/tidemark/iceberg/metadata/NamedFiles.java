@@ -1,0 +1,81 @@
+package io.tidemark.iceberg.metadata;
+
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
+
+/** Reads which data files the manifests and delete files of a {@link MetadataFolder} name. */
+public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler scheduler) {
+    private static final int PARALLEL_READS = 8;
+    private static final Schema PATHS = new Schema(Types.NestedField.required(
+            2, "data_file", Types.StructType.of(DataFile.FILE_PATH, DataFile.REFERENCED_DATA_FILE)));
+
+    /** Paths in the table's own folders are left out: they hold no values, and each server may spell them its own way. */
+    public List<String> namingOthers(List<ObjectInfo> metadata, TableState state) {
+        Set<String> known = state.files().byId().values().stream()
+                .map(file -> file.source().location())
+                .filter(Locations::isUri)
+                .map(location -> IcebergPaths.of(store, location))
+                .collect(Collectors.toSet());
+        return scheduler
+                .map(
+                        metadata,
+                        PARALLEL_READS,
+                        object -> Optional.of(object.location())
+                                .filter(_ -> pathsIn(object).stream()
+                                        .anyMatch(path ->
+                                                !known.contains(path) && !path.contains("/" + state.id() + "/"))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Set<String> pathsIn(ObjectInfo object) {
+        String name = object.location().substring(object.location().lastIndexOf('/') + 1);
+        try {
+            if (name.startsWith("manifest-")) {
+                return pathsInManifest(object.location());
+            }
+            return name.endsWith(".parquet") ? PositionDeletes.pathsIn(parquet, object) : Set.of();
+        } catch (MissingObjectException justCleaned) {
+            return Set.of();
+        }
+    }
+
+    private Set<String> pathsInManifest(String location) {
+        Set<String> paths = new HashSet<>();
+        try (CloseableIterable<StructLike> entries = InternalData.read(
+                        FileFormat.AVRO, new InMemoryInputFile(location, store.get(location)))
+                .project(PATHS)
+                .build()) {
+            for (StructLike entry : entries) {
+                StructLike file = entry.get(0, StructLike.class);
+                paths.add(Objects.requireNonNullElse(file.get(1, Object.class), file.get(0, Object.class))
+                        .toString());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return paths;
+    }
+}

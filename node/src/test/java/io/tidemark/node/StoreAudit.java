@@ -1,0 +1,83 @@
+package io.tidemark.node;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+
+/** Searches every file of a folder store, hidden or not. It knows no format of Tidemark's, and looks into whatever decompresses. */
+record StoreAudit(TestCluster cluster, List<String> values) {
+    private static final String ZSTD_MAGIC = text(HexFormat.of().parseHex("28b52ffd"));
+    private static final String AVRO_MAGIC = "Obj\1";
+    private static final int AVRO_MARKER_BYTES = 16;
+    private static final int MOST_AVRO_HEADER_BYTES = 8;
+
+    List<String> holders() {
+        return cluster.objects(".*").stream()
+                .filter(this::holdsAValue)
+                .map(file -> cluster.store().relativize(file).toString())
+                .toList();
+    }
+
+    private boolean holdsAValue(Path file) {
+        try {
+            return holdsAValue(Files.readAllBytes(file));
+        } catch (IOException justDeleted) {
+            return false;
+        }
+    }
+
+    private boolean holdsAValue(byte[] bytes) {
+        String text = text(bytes);
+        return values.stream().anyMatch(text::contains) || inZstdFrame(bytes, text) || inAvroBlock(bytes, text);
+    }
+
+    private boolean inZstdFrame(byte[] bytes, String text) {
+        for (int at = text.indexOf(ZSTD_MAGIC); at >= 0; at = text.indexOf(ZSTD_MAGIC, at + 1)) {
+            try (var frame = new ZstdInputStream(
+                    new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at)))) {
+                if (holdsAValue(frame.readAllBytes())) {
+                    return true;
+                }
+            } catch (ZstdException | IOException notAFrame) {
+                // Those four bytes were there by chance.
+            }
+        }
+        return false;
+    }
+
+    /** Each block follows the marker that also ends the file, and two numbers. */
+    private boolean inAvroBlock(byte[] bytes, String text) {
+        if (!text.startsWith(AVRO_MAGIC)) {
+            return false;
+        }
+        String marker = text.substring(text.length() - AVRO_MARKER_BYTES);
+        for (int at = text.indexOf(marker); at >= 0; at = text.indexOf(marker, at + 1)) {
+            for (int skipped = 2; skipped < MOST_AVRO_HEADER_BYTES; skipped++) {
+                int start = Math.min(bytes.length, at + AVRO_MARKER_BYTES + skipped);
+                try (Inflater inflater = new Inflater(true);
+                        var block = new InflaterInputStream(
+                                new ByteArrayInputStream(bytes, start, bytes.length - start), inflater)) {
+                    if (holdsAValue(block.readAllBytes())) {
+                        return true;
+                    }
+                } catch (IOException notABlock) {
+                    // The numbers have another length.
+                }
+            }
+        }
+        return false;
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+}
