@@ -13,6 +13,13 @@ It comes from reading each caller of the store's `delete` and each record of the
 | Any object that a state does not name | `Garbage`, `Cleanup.sweep` | A durable state of a confirmed sequencer lacks it, and earlier jobs have ended | Its pin has ended or its upload is used up, so no later record can name it. The node that decided deletes it, in its own store* |
 | Uploads that were never committed | `Garbage` | A record has made their commit impossible | That record needs both ages, as below*. No row of them was acknowledged |
 | Iceberg clients' abandoned files | `AbandonedFiles` | A whole period on a monotonic clock | A record voids them under the lock, unless they have been committed |
+| A client's delete files, and Hadoop's checksums of a used file* | `Append`, `AbandonedFiles` | The commit that holds their keys has used them up | No state names them |
+| The files of a staged creation* | `StagedTables` | A day on monotonic clocks, with no name, log, witness or object of that table | The first slot of its log is won for a dropped table, so no commit can follow |
+| A running build's scratch* | `BuildScratch` | It was listed before the build's jobs were halted, and a later confirmed state lacks it | No merge is left that could take up a receipt. Pieces can be sorted again |
+| The sidecars of commits that an unreadable file holds* | `HeldKeys` | Their keys were copied and read back | A record names the copies, and the sweep waits for earlier jobs |
+| Manifests and delete files with an expired file's path* | `StaleManifests` | They name a file outside the store that a state lacks, which was confirmed after their listing | Only tables with columns in paths are looked at |
+| A list of released files* | `ReleasedFiles` | Its successor was read back | The successor still finds each file, by a digest |
+| Unfinished writes* | `UnfinishedWrites` | Their object would be garbage or trimmed, or they are older than any request | Nothing acknowledged is among them. A writer that still runs gets an error |
 | A client's manifests | `TableCommitter` | Its commit is durable | No state names them |
 | Iceberg metadata, statistics and copies of rows | `Garbage`, `PlanObjects` | Their instant has expired, or both clocks* call a copy old | They can be made again |
 | Log slots and older checkpoints | `TableLog.trimThrough` | The store acknowledged a later checkpoint | That checkpoint was seen whole* |
