@@ -145,9 +145,7 @@ public final class Node implements AutoCloseable {
             return opened;
         });
         storeWait.until(cluster.tenancies()::acquire);
-        if (options.role.serves()) {
-            cluster.tenancies().keepRenewing();
-        }
+        cluster.tenancies().keepRenewing();
         Reserve reserve = new Reserve(cluster, scheduler);
         storeWait.until(() -> {
             try {

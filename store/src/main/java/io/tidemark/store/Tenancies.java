@@ -98,7 +98,7 @@ public final class Tenancies {
         return attempts;
     }
 
-    /** For servers, so that no commit waits for a renewal, and an idle cluster still turns bids down. */
+    /** So that no commit waits for a renewal, and bids are turned down while a cluster is idle or has older servers. */
     public void keepRenewing() {
         byAddress.values().forEach(this::renewSoon);
     }
